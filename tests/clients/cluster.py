@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -22,6 +23,8 @@ JAR = os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar")
 NODES = 3
 SECRET = "a secret for tests"
 PASSWORD = "for-tests"
+# PostgreSQL refuses to run as root.
+POSTGRES_OWNER = "postgres" if os.geteuid() == 0 else None
 
 
 own_processes = pytest.mark.skipif("BATON" not in os.environ, reason="needs the program itself")
@@ -194,22 +197,22 @@ def baton_up(*more: str) -> Iterator[list[Node]]:
             yield nodes_of(next(word for word in words if word.startswith("postgresql://")))
 
 
+def run_on_postgres(folder: Path, program: str, *arguments: str) -> None:
+    """From Debian's PostgreSQL 15, unless POSTGRES_BIN names another's folder."""
+    programs = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
+    command = [str(programs / program), "-D", "data", *arguments]
+    subprocess.run(command, cwd=folder, user=POSTGRES_OWNER, check=True, stdout=subprocess.DEVNULL)
+
+
 @contextmanager
 def real_postgres(*settings: str) -> Iterator[Node]:
-    """A new PostgreSQL 15, from Debian's folder unless POSTGRES_BIN names another."""
-    programs = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
-    # PostgreSQL refuses to run as root.
-    owner = "postgres" if os.geteuid() == 0 else None
+    """A new PostgreSQL."""
     node = Node("127.0.0.1", free_ports(), "baton", PASSWORD, "postgres")
     with tempfile.TemporaryDirectory() as folder:
-
-        def run(program: str, *arguments: str) -> None:
-            command = [str(programs / program), "-D", "data", *arguments]
-            subprocess.run(command, cwd=folder, user=owner, check=True, stdout=subprocess.DEVNULL)
-
+        run = partial(run_on_postgres, Path(folder))
         (Path(folder) / "password").write_text(node.password)
-        if owner:
-            shutil.chown(folder, owner)
+        if POSTGRES_OWNER:
+            shutil.chown(folder, POSTGRES_OWNER)
         login = ["-U", node.user, "-A", "scram-sha-256", "--pwfile=password"]
         run("initdb", "--no-sync", "--locale=C", "--encoding=UTF8", *login)
         options = " ".join([f"-p {node.port} -k {folder}", *(f"--{it}" for it in settings)])

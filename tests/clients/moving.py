@@ -12,7 +12,7 @@ from typing import Any
 
 import psycopg
 
-from cluster import Node, eventually
+from cluster import Node, eventually, run_on_postgres
 
 PROGRAMS = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
 SAME_TEXT = """SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET TimeZone = UTC;
@@ -39,6 +39,14 @@ def contents(node: Node) -> dict[str, Counter[tuple[Any, ...]]]:
     """Read without the program under test."""
     tables = [name for (name,) in ask(node, TABLES)]
     return {it: Counter(ask(node, SAME_TEXT, f"SELECT (t.*)::text FROM {it} t")) for it in tables}
+
+
+def while_down(postgres: Node, script: str, mode: str = "fast") -> None:
+    """Stops a PostgreSQL, runs the script beside its folder `data`, and starts it again."""
+    folder = Path(ask(postgres, "SHOW data_directory")[0][0]).parent
+    run_on_postgres(folder, "pg_ctl", "-m", mode, "stop")
+    subprocess.run(["sh", "-ec", script], cwd=folder, check=True)
+    run_on_postgres(folder, "pg_ctl", "-l", "log", "restart")
 
 
 class Move:

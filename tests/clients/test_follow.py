@@ -15,7 +15,17 @@ import psycopg
 import pytest
 
 from cluster import HERE, Node, baton_up, eventually, freeze, own_processes, real_postgres
-from moving import PROGRAMS, Move, Session, ask, contents, move_between, repeating, session
+from moving import (
+    PROGRAMS,
+    Move,
+    Session,
+    ask,
+    contents,
+    move_between,
+    repeating,
+    session,
+    while_down,
+)
 from test_proxy import proxy_of, restart
 
 pytestmark = own_processes
@@ -360,6 +370,69 @@ def test_a_gap_is_an_error(move: Move, harm: str) -> None:
         assert "a gap" in move.run(*flags, status=1)
     move.run("--abandon")
     assert not ask(move.source, LEFTOVERS)
+
+
+@pytest.fixture
+def lone_move(subscribers: list[Node], tmp_path: Path) -> Iterator[Move]:
+    """From a PostgreSQL that no other test uses."""
+    with (
+        real_postgres("wal_level=logical", "fsync=off") as source,
+        move_between(source, subscribers[0], tmp_path) as move,
+    ):
+        yield move
+
+
+SNAPSHOT, REWIND = "cp -a data snapshot", "rm -r data; mv snapshot data"
+OTHER_WORK = "SELECT pg_logical_emit_message(true, 'other', ''), pg_switch_wal(); CHECKPOINT"
+
+
+@pytest.mark.parametrize("again", ["", "DELETE FROM t WHERE id = 1"])
+def test_a_source_whose_disk_was_put_back_is_a_gap(lone_move: Move, again: str) -> None:
+    move = lone_move
+    ask(move.source, SMALL)
+    move.start()
+    move.kill()
+    while_down(move.source, SNAPSHOT)
+    move.start()
+    ask(move.source, "DELETE FROM t WHERE id = 2")
+    move.catches_up()
+    move.kill()
+    while_down(move.source, REWIND)
+    ask(move.source, again, OTHER_WORK)
+    for flags in [], ["--finish"], ["--compare"]:
+        assert "has other commits" in move.run(*flags, status=1)
+
+
+def test_a_source_that_has_forgotten_only_what_was_confirmed_is_no_gap(lone_move: Move) -> None:
+    move = lone_move
+    ask(move.source, SMALL)
+    move.start()
+    move.kill()
+    while_down(move.source, "cp -a data/pg_replslot slots")
+    move.start()
+    ask(move.source, "DELETE FROM t WHERE id = 1", "DELETE FROM t WHERE id = 2", OTHER_WORK)
+    move.catches_up()
+    move.kill()
+    ask(move.source, "DELETE FROM t WHERE id = 3")
+    while_down(move.source, "cp -a slots/. data/pg_replslot", mode="immediate")
+    move.start()
+    move.catches_up()
+
+
+def test_a_source_that_goes_back_to_before_a_copy_is_a_gap(lone_move: Move) -> None:
+    move = lone_move
+    ask(move.source, SMALL, "CREATE TABLE wide (id int PRIMARY KEY, grid int[])")
+    ask(move.source, "INSERT INTO wide VALUES (1, '{{1}}')")
+    assert "copying public.wide" in move.run(status=1)
+    while_down(move.source, SNAPSHOT)
+    ask(move.source, "UPDATE wide SET grid = '{1}'")
+    # The copy is whole, and the target then can't get past it.
+    ask(move.target, "ALTER TABLE baton_follow.progress ADD CHECK (phase <> 'building')")
+    assert "progress_phase_check" in move.run(status=1)
+    ask(move.target, "ALTER TABLE baton_follow.progress DROP CONSTRAINT progress_phase_check")
+    while_down(move.source, REWIND)
+    ask(move.source, "UPDATE wide SET grid = '{2}'", OTHER_WORK)
+    assert "where a table was copied" in move.run(status=1)
 
 
 def test_two_followers_cannot_both_apply(move: Move) -> None:

@@ -46,6 +46,13 @@ struct Copy<'a> {
     ranges: Cell<u64>,
 }
 
+/// The latest position at which a table was copied.
+pub async fn last_position(follower: &Follower) -> Result<Lsn> {
+    let sql = "SELECT coalesce(max(copied_at), 0) FROM baton_follow.tables";
+    let [last] = follower.target.connect(Purpose::Reading).await?.one(sql).await?;
+    parse(&last).map(Lsn)
+}
+
 /// Makes the slot, or else finds it sound.
 async fn snapshot(
     follower: &Follower,
@@ -53,8 +60,9 @@ async fn snapshot(
     source: &mut Connection,
 ) -> Result<(Snapshot, Lsn)> {
     if progress.position != Lsn::default() {
-        source::require_no_gap(source, progress).await?;
-        return Snapshot::of_slot(follower, None).await;
+        source::require_no_gap(source, progress, last_position(follower).await?).await?;
+        let (snapshot, position) = Snapshot::of_slot(follower, None).await?;
+        return source::note_copy(source, progress, position).await.map(|()| (snapshot, position));
     }
     source::release(follower, progress).await?;
     let version = source::version(source).await?;

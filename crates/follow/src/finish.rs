@@ -77,6 +77,7 @@ async fn verify(
 ) -> Result<Vec<String>> {
     let (start, began, drawn) =
         (source::mark(source).await?, Instant::now(), sequences(source).await?);
+    standing.started.notified().await;
     standing.reach(start).await;
     let differences = differences(follower, source).await?;
     tokio::time::sleep_until(began + QUIET).await;
@@ -85,7 +86,7 @@ async fn verify(
         UNION ALL SELECT 'the prepared transaction ' || gid FROM pg_prepared_xacts WHERE database = current_database()";
     let writers = source.rows::<1>(writers).await?.concat();
     standing.reach(source::mark(source).await?).await;
-    let evidence = if standing.last.get().is_some_and(|(end, _)| end > start) {
+    let evidence = if standing.last.get().is_some_and(|last| last.end > start) {
         "transactions are committing".into()
     } else if sequences(source).await? != drawn {
         "sequences are being drawn from".into()

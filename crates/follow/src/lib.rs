@@ -33,7 +33,6 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_pgoutput::Lsn;
 use tokio::time::Instant;
 
 use self::apply::{Standing, apply};
@@ -44,7 +43,7 @@ use self::failure::stop;
 pub use self::failure::{Failure, Result};
 use self::progress::{Phase, Progress};
 use self::source::Snapshot;
-use self::sql::{list, parse};
+use self::sql::list;
 use self::turn::Turns;
 
 const NO_WAY_BACK: &str = "Baton can't be followed yet";
@@ -233,9 +232,7 @@ impl Follower {
 
     /// Constraints hold only once all tables have reached the moment of the last that was copied.
     async fn build(&self, progress: &mut Progress) -> Result<()> {
-        let sql = "SELECT coalesce(max(copied_at), 0) FROM baton_follow.tables";
-        let [last] = self.target.connect(Purpose::Reading).await?.one(sql).await?;
-        let (standing, last) = (Standing::new(progress), Lsn(parse(&last)?));
+        let (standing, last) = (Standing::new(progress), copy::last_position(self).await?);
         if last > progress.position {
             self.say("bringing the tables that were copied first up to the others");
             apply(self, progress, &standing, Some(last)).await?;

@@ -14,7 +14,7 @@ use crate::{Failure, Result};
 const SCHEMA: &str = "CREATE SCHEMA baton_follow;
     CREATE TABLE baton_follow.progress (
         id int PRIMARY KEY, source text NOT NULL, phase text NOT NULL, epoch bigint NOT NULL,
-        publication text, lsn bigint, committed_at timestamptz);
+        publication text, lsn bigint, commit_lsn bigint, committed_at timestamptz);
     CREATE TABLE baton_follow.tables (
         source_oid bigint PRIMARY KEY, schema_name text NOT NULL, table_name text NOT NULL,
         copied_at bigint, storage text);
@@ -53,6 +53,13 @@ pub struct Progress {
     pub publication: String,
     /// The target has every transaction that committed before this. It is zero until the slot exists.
     pub position: Lsn,
+}
+
+/// Tells a transaction of the source's from one that had the same place in another history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commit {
+    pub end: Lsn,
+    pub time: Time,
 }
 
 pub fn overtaken() -> Failure {
@@ -138,14 +145,33 @@ impl Progress {
         parse(&position).map(Lsn)
     }
 
+    /// The last transaction that was applied.
+    pub async fn last_commit(&self, target: &mut Connection) -> Result<Option<Commit>> {
+        let sql = format!(
+            "SELECT commit_lsn, (extract(epoch FROM committed_at) * 1000000)::bigint
+             FROM baton_follow.progress WHERE {} AND lsn = {}",
+            self.is_ours(),
+            self.position.0
+        );
+        match target.rows(&sql).await?.pop().ok_or_else(overtaken)? {
+            [end, _] if end.is_empty() => Ok(None),
+            [end, time] => {
+                let (end, time) = (Lsn(parse(&end)?), Time::from_unix_micros(parse(&time)?));
+                Ok(Some(Commit { end, time }))
+            }
+        }
+    }
+
     /// The compare-and-swap of the position, which must change one row.
-    pub fn advance(&self, from: Lsn, to: Lsn, committed_at: Option<Time>) -> String {
-        let time = committed_at.map_or("committed_at".into(), |time| {
-            format!("timestamptz '2000-01-01 00:00+00' + interval '{} microseconds'", time.0)
+    pub fn advance(&self, from: Lsn, to: Lsn, last: Option<Commit>) -> String {
+        let last = last.map_or(String::new(), |Commit { end: Lsn(end), time: Time(time) }| {
+            format!(
+                ", commit_lsn = {end}, committed_at = timestamptz '2000-01-01 00:00+00' + interval '{time} microseconds'"
+            )
         });
         let (from, to, is_ours) = (from.0, to.0, self.is_ours());
         format!(
-            "UPDATE baton_follow.progress SET lsn = {to}, committed_at = {time} WHERE {is_ours} AND lsn = {from}"
+            "UPDATE baton_follow.progress SET lsn = {to}{last} WHERE {is_ours} AND lsn = {from}"
         )
     }
 }

@@ -1,5 +1,6 @@
 //! The publication and the slot on the source, and the proof that its stream has no gap.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use baton_pgoutput::Lsn;
@@ -8,7 +9,7 @@ use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::Progress;
 use crate::sql::{literal, parse};
-use crate::{Follower, Result};
+use crate::{Failure, Follower, Result};
 
 const START_ANEW: &str = "Run this command with --abandon, and start again with an empty database";
 
@@ -57,7 +58,7 @@ impl Snapshot {
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}"
         );
         // It is refused only if its holder has gone.
-        session.run(&sql).await.map(drop).map_err(crate::Failure::passing)
+        session.run(&sql).await.map(drop).map_err(Failure::passing)
     }
 }
 
@@ -90,15 +91,42 @@ pub async fn publication(source: &mut Connection, progress: &Progress) -> Result
     Ok(source.rows(&sql).await?.pop().map(|[version]| version).unwrap_or_default())
 }
 
+pub fn gap(cause: impl Display) -> Failure {
+    Failure::lasting(format!("there is a gap: {cause}. {START_ANEW}"))
+}
+
+/// Writes into the source's history that tables may be copied at this position. The stream can't vouch for a
+/// copy that is ahead of the slot, but a source that goes back to before it loses this note too.
+pub async fn note_copy(source: &mut Connection, progress: &Progress, position: Lsn) -> Result<()> {
+    let note = format!("COMMENT ON PUBLICATION {} IS '{position}'", progress.name());
+    source
+        .run(&format!("BEGIN; SET LOCAL synchronous_commit = local; {note}; COMMIT"))
+        .await
+        .map(drop)
+}
+
+async fn noted_copy(source: &mut Connection, progress: &Progress) -> Result<Lsn> {
+    let sql = format!(
+        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = '{}'",
+        progress.name()
+    );
+    Ok(source.rows::<1>(&sql).await?.concat().concat().parse().unwrap_or_default())
+}
+
 /// Fails unless the slot has all that the target lacks. That holds from then on if we are reading the slot,
-/// since nobody else can move it, and we confirm no more than the progress row has.
-pub async fn require_no_gap(source: &mut Connection, progress: &Progress) -> Result<()> {
+/// since nobody else can move it, and we confirm no more than the progress row has. `last_copy` is the latest
+/// position at which a table was copied. Returns what the slot has confirmed.
+pub async fn require_no_gap(
+    source: &mut Connection,
+    progress: &Progress,
+    last_copy: Lsn,
+) -> Result<Lsn> {
     let (name, position) = (progress.name(), progress.position);
     let sql = format!(
         "SELECT confirmed_flush_lsn, wal_status, pg_current_wal_insert_lsn()
          FROM pg_replication_slots WHERE slot_name = '{name}' AND database = current_database()"
     );
-    let gap = match source.rows(&sql).await?.pop() {
+    let cause = match source.rows(&sql).await?.pop() {
         None => format!("the slot {name} has been dropped"),
         Some([_, status, _]) if status == "lost" => {
             format!(
@@ -111,9 +139,18 @@ pub async fn require_no_gap(source: &mut Connection, progress: &Progress) -> Res
         Some([.., end]) if end.parse::<Lsn>()? < position => {
             format!("the source's log has gone back to {end}, and the target is at {position}")
         }
-        Some(_) => return require_publication(source, progress).await,
+        Some([confirmed, ..]) => {
+            require_publication(source, progress).await?;
+            let confirmed = confirmed.parse()?;
+            if last_copy <= confirmed || last_copy <= noted_copy(source, progress).await? {
+                return Ok(confirmed);
+            }
+            format!(
+                "the source's log has gone back to before {last_copy}, where a table was copied"
+            )
+        }
     };
-    stop!("there is a gap: {gap}. {START_ANEW}")
+    Err(gap(cause))
 }
 
 pub async fn require_publication(source: &mut Connection, progress: &Progress) -> Result<()> {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::apply::Standing;
 use crate::client::{Connection, Purpose};
-use crate::progress::Progress;
+use crate::progress::{Commit, Progress};
 use crate::sql::parse;
 use crate::turn::Turns;
 use crate::{Follower, Result, schema, source};
@@ -55,7 +55,7 @@ async fn lag(source: &mut Connection, standing: &Standing, rate: f64) -> Result<
     let left = end.parse::<Lsn>()?.0.saturating_sub(standing.position().0).div_ceil(1000);
     let mut line =
         format!("{left} kB of the source's log behind; applying {rate:.0} transactions a second");
-    if let Some((_, time)) = standing.last.get() {
+    if let Some(Commit { time, .. }) = standing.last.get() {
         let age = (parse::<i64>(&now)? - time.unix_micros()).max(0) as f64 / 1e6;
         line += &format!("; the last committed there {age:.2} s ago");
     }

@@ -9,9 +9,11 @@ use std::rc::Rc;
 use baton_pgoutput::{Datum, Identity, Lsn, Message, Oid, Old, Relation, Time, Tuple};
 
 use super::reduce;
+use super::replay::Replay;
 use crate::Result;
 use crate::catalog::{Column, Kind, Type};
 use crate::failure::stop;
+use crate::progress::Commit;
 use crate::sql::Name;
 use crate::table::Described;
 
@@ -61,6 +63,14 @@ pub struct Cutter {
     /// The position of the last end in any batch.
     last_end: Lsn,
     pub full: VecDeque<Batch>,
+    /// Until it is over, transactions only go to it.
+    pub replay: Option<Replay>,
+}
+
+impl End {
+    pub fn commit(&self) -> Option<Commit> {
+        self.committed_at.map(|time| Commit { end: self.position, time })
+    }
 }
 
 impl Change {
@@ -143,11 +153,12 @@ impl Cutter {
             batch,
             last_end,
             full,
+            replay: None,
         }
     }
 
     pub fn is_at_limit(&self) -> bool {
-        self.position >= self.limit
+        self.position >= self.limit && self.replay.is_none()
     }
 
     pub fn has_changes(&self) -> bool {
@@ -174,18 +185,30 @@ impl Cutter {
     }
 
     /// The source has sent every transaction that committed before this.
-    pub fn pass(&mut self, position: Lsn) {
-        if self.commit.is_none() {
+    pub fn pass(&mut self, position: Lsn) -> Result<()> {
+        if self.commit.is_none() && self.has_replayed(position)? {
             self.position = self.position.max(position.min(self.limit));
         }
+        Ok(())
+    }
+
+    /// Ends the replay, if it lies before the position.
+    fn has_replayed(&mut self, position: Lsn) -> Result<bool> {
+        if self.replay.as_ref().map_or(Ok(false), |it| it.is_over_at(position))? {
+            self.replay = None;
+        }
+        Ok(self.replay.is_none())
     }
 
     /// `bytes` is the message's size.
     pub fn take(&mut self, message: Message, bytes: usize) -> Result<()> {
         let change = match (message, self.commit) {
-            (Message::Begin { commit, .. }, None) if commit >= self.limit => {
-                self.pass(commit);
+            (Message::Begin { commit, .. }, None) if !self.has_replayed(commit)? => {
+                self.commit = Some(commit);
                 return Ok(());
+            }
+            (Message::Begin { commit, .. }, None) if commit >= self.limit => {
+                return self.pass(commit);
             }
             (Message::Begin { commit, .. }, None) if commit >= self.position => {
                 self.commit = Some(commit);
@@ -221,6 +244,10 @@ impl Cutter {
             _ => stop!("the source has sent a transaction out of order, after {}", self.position),
         };
         let Some(change) = change else { return Ok(()) };
+        if let Some(replay) = &mut self.replay {
+            replay.change();
+            return Ok(());
+        }
         if !change.is_sound() {
             stop!(
                 "the source has sent a change of {} that does not name its row",
@@ -238,7 +265,11 @@ impl Cutter {
     }
 
     fn commit(&mut self, end: Lsn, time: Time) {
-        (self.commit, self.position) = (None, end);
+        self.commit = None;
+        if let Some(replay) = &mut self.replay {
+            return replay.commit(Commit { end, time });
+        }
+        self.position = end;
         let was_huge = std::mem::take(&mut self.is_huge);
         if was_huge || !self.transaction.changes.is_empty() {
             self.batch.changes.append(&mut self.transaction.changes);

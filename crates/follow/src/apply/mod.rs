@@ -10,6 +10,7 @@
 
 mod batch;
 mod reduce;
+mod replay;
 mod stream;
 mod tables;
 #[cfg(test)]
@@ -19,7 +20,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_pgoutput::{Lsn, Time};
+use baton_pgoutput::Lsn;
 use futures::future::LocalBoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -30,7 +31,7 @@ use self::stream::Stream;
 use self::tables::{Footprint, Plan, Tables};
 use crate::client::Connection;
 use crate::failure::stop;
-use crate::progress::{Progress, overtaken};
+use crate::progress::{Commit, Progress, overtaken};
 use crate::table::{Form, Statement};
 use crate::{Failure, Follower, Outage, Result};
 
@@ -45,8 +46,8 @@ pub struct Standing {
     /// What the progress row has.
     position: watch::Sender<Lsn>,
     pub transactions: Cell<u64>,
-    /// The end of the last transaction that was applied, and the time of its commit.
-    pub last: Cell<Option<(Lsn, Time)>>,
+    /// The last of them.
+    pub last: Cell<Option<Commit>>,
     /// How many changes of a huge transaction are written, while one is open.
     pub uncommitted: Cell<usize>,
     /// Someone waits for a position, so the source is asked for its own at once.
@@ -80,9 +81,9 @@ impl Standing {
     /// The target has committed all that comes before these ends.
     fn pass(&self, ends: &[End]) {
         for end in ends.iter().filter(|end| end.position > self.position()) {
-            if let Some(time) = end.committed_at {
+            if let Some(commit) = end.commit() {
                 self.transactions.update(|count| count + 1);
-                self.last.set(Some((end.position, time)));
+                self.last.set(Some(commit));
             }
         }
         let position = ends.last().map(|end| end.position).unwrap_or_default();
@@ -99,7 +100,6 @@ pub async fn apply(
 ) -> Result<()> {
     standing.is_awaited.set(limit.is_some() || standing.is_awaited.get());
     let stream = Stream::open(follower, progress, limit.unwrap_or(Lsn(u64::MAX))).await?;
-    standing.started.notify_one();
     let (sender, batches) = mpsc::channel(1);
     let applier = Applier {
         follower,
@@ -153,7 +153,7 @@ async fn write(target: &mut Connection, queued: usize, statements: &[Statement])
 
 fn advance(progress: &Progress, from: Lsn, ends: &[End]) -> Statement {
     let to = ends.last().expect("it is no piece").position;
-    let sql = progress.advance(from, to, ends.iter().rev().find_map(|end| end.committed_at));
+    let sql = progress.advance(from, to, ends.iter().rev().find_map(End::commit));
     Statement {
         sql,
         parameters: Vec::new(),

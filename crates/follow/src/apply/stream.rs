@@ -10,6 +10,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::Standing;
 use super::batch::{Batch, Cutter};
+use super::replay::Replay;
 use crate::client::{Connection, Purpose, refusal};
 use crate::failure::stop;
 use crate::progress::Progress;
@@ -47,8 +48,9 @@ impl Stream {
             (types.collect::<Result<_>>()?, copied.collect::<Result<BTreeMap<_, _>>>()?);
 
         let (name, position, began) = (progress.name(), progress.position, Instant::now());
+        // It starts at what the slot has confirmed.
         let command = format!(
-            "START_REPLICATION SLOT {name} LOGICAL {position} (proto_version '1', publication_names '{name}')"
+            "START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{name}')"
         );
         let started = loop {
             match connection.start_copy(&command).await {
@@ -61,8 +63,11 @@ impl Stream {
         if started.as_ref().is_err_and(Failure::is_passing) {
             return Err(started.unwrap_err());
         }
-        source::require_no_gap(&mut source, progress).await?;
-        started.map(|()| Self { connection, cutter: Cutter::new(types, copied, position, limit) })
+        let last_copy = copied.values().copied().max().unwrap_or_default();
+        let confirmed = source::require_no_gap(&mut source, progress, last_copy).await?;
+        let mut cutter = Cutter::new(types, copied, position, limit);
+        cutter.replay = Replay::new(confirmed, position, progress.last_commit(&mut target).await?);
+        started.map(|()| Self { connection, cutter })
     }
 
     /// Ends once it has handed on everything before the limit.
@@ -70,7 +75,12 @@ impl Stream {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut reported, mut heard) = (Instant::now(), Instant::now());
+        let mut is_proved = false;
         loop {
+            if !is_proved && self.cutter.replay.is_none() {
+                is_proved = true;
+                standing.started.notify_one();
+            }
             if self.cutter.is_at_limit() {
                 self.cutter.cut();
                 if self.cutter.full.is_empty() {
@@ -81,7 +91,7 @@ impl Stream {
             tokio::select! {
                 biased;
                 now = ticks.tick() => {
-                    let is_due = standing.is_awaited.get() || now > reported + REPORT;
+                    let is_due = standing.is_awaited.get() || !is_proved || now > reported + REPORT;
                     if batches.capacity() > 0 && is_reading && (is_due || self.cutter.has_changes()) {
                         self.cutter.cut();
                     }
@@ -114,6 +124,8 @@ impl Stream {
     fn report(&mut self, stored: Lsn, wants_reply: bool) {
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let time = Time::from_unix_micros(now.as_micros() as i64);
+        // What the slot has confirmed counts as proved. Zero confirms nothing.
+        let stored = if self.cutter.replay.is_some() { Lsn(0) } else { stored };
         let status = Frame::Status {
             written: self.cutter.position,
             flushed: stored,
@@ -132,7 +144,7 @@ impl Stream {
                     .cutter
                     .take(Message::decode(Bytes::copy_from_slice(&message))?, message.len()),
                 Frame::Keepalive { end, wants_reply, .. } => {
-                    self.cutter.pass(end);
+                    self.cutter.pass(end)?;
                     if wants_reply {
                         self.report(*standing.position.borrow(), false);
                     }

@@ -7,8 +7,10 @@ use proptest::prelude::*;
 
 use super::batch::Cutter;
 use super::reduce::{Change, Reduction, Write};
+use super::replay::Replay;
 use crate::catalog::tests::built_in;
 use crate::catalog::{Column, Kind};
+use crate::progress::Commit;
 use crate::sql::Name;
 use crate::table::{Action, Form, Table};
 
@@ -142,9 +144,9 @@ fn no_position_passes_an_open_transaction_and_a_huge_one_comes_alone() {
     let mut cutter = cutter();
     begin(&mut cutter, 30, 1);
     commit(&mut cutter, 30);
-    cutter.pass(Lsn(35));
+    cutter.pass(Lsn(35)).unwrap();
     begin(&mut cutter, 40, 8);
-    cutter.pass(Lsn(50));
+    cutter.pass(Lsn(50)).unwrap();
     assert_eq!(batches(&mut cutter), [(1, vec![31, 35]), (4, vec![]), (4, vec![])]);
     commit(&mut cutter, 40);
     begin(&mut cutter, 60, 1);
@@ -152,4 +154,34 @@ fn no_position_passes_an_open_transaction_and_a_huge_one_comes_alone() {
     assert_eq!(batches(&mut cutter), [(0, vec![41]), (1, vec![61])]);
     let repeated = Message::Begin { commit: Lsn(60), time: Time(0), xid: 0 };
     assert!(cutter.take(repeated, 0).is_err());
+}
+
+#[test]
+fn what_the_slot_has_not_confirmed_must_end_as_it_was_applied() {
+    // The slot has confirmed 25, and the target is at 50.
+    let replay = |last: Option<(u64, i64)>, commits: &[u64]| {
+        let mut cutter = cutter();
+        let last = last.map(|(end, time)| Commit { end: Lsn(end), time: Time(time) });
+        (cutter.position, cutter.replay) = (Lsn(50), Replay::new(Lsn(25), Lsn(50), last));
+        for &at in commits {
+            begin(&mut cutter, at, 8);
+            commit(&mut cutter, at);
+        }
+        begin(&mut cutter, 48, 0);
+        commit(&mut cutter, 48);
+        cutter.pass(Lsn(49)).unwrap();
+        assert!(cutter.replay.is_some());
+        cutter.pass(Lsn(50)).ok()?;
+        begin(&mut cutter, 50, 1);
+        commit(&mut cutter, 50);
+        Some(batches(&mut cutter))
+    };
+    for (last, commits) in [(None, &[][..]), (Some((25, 0)), &[]), (Some((41, 0)), &[30, 40])] {
+        assert_eq!(replay(last, commits), Some(vec![(1, vec![51])]));
+    }
+    for commits in [&[][..], &[30], &[40, 45]] {
+        assert_eq!(replay(Some((41, 0)), commits), None);
+    }
+    assert_eq!(replay(Some((41, 7)), &[40]), None);
+    assert_eq!(replay(Some((25, 0)), &[40]), None);
 }
