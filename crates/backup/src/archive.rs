@@ -8,8 +8,9 @@
 //! A cut can't be found afterwards, but its logs can be copied for as long as storage holds them. So the
 //! cuts go on while the store keeps the copy waiting.
 //!
-//! Others can delete what a stream has written, as a bucket's rule of expiry does. So it *audits* the place:
-//! it opens the last moment as a restore would, and breaks if that is its own and lacks an object.
+//! Others can delete or damage what a stream has written, as a bucket's rule of expiry or a file system's repair
+//! does. So it *audits* the place: it opens the last moment as a restore would, reads its objects back, and breaks
+//! if that moment is its own and is not whole.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -28,6 +29,7 @@ use tokio::sync::Notify;
 use crate::location::OUTAGE;
 use crate::manifest::{self, new_id};
 use crate::moments::{self, Changes, Entry, Moment};
+use crate::readback::Readback;
 use crate::search::{self, Ends};
 use crate::tail::{Tail, Upload};
 use crate::take::{Job, level};
@@ -41,7 +43,8 @@ const MOST_UNCOPIED: usize = 4 * 86_400;
 /// Moments are gathered for this long into one record.
 const RECORD_PERIOD: Duration = Duration::from_secs(1);
 const MOST_IN_A_RECORD: usize = 256;
-/// The least wait between two audits. It grows so that they take a fifth of the time at most.
+/// The least wait between two openings of the last moment. It grows so that they take a fifth of the time at
+/// most. Objects are read back meanwhile.
 const AUDIT_PERIOD: Duration = Duration::from_secs(5);
 const STREAM_RETRY: Duration = Duration::from_secs(1);
 /// The wait after a base fails. It doubles, since each attempt may leave much behind.
@@ -196,10 +199,11 @@ impl Stream<'_> {
     }
 
     async fn audit(&self) -> Result<Infallible> {
-        let store = self.store.clone().impatient();
+        let (store, mut readback) = (self.store.clone().impatient(), Readback::default());
         self.has_recorded.notified().await;
         loop {
-            let (began, mut is_ours) = (now(), false);
+            let (began, mut is_ours, mut next) = (now(), false, None);
+            let after_a_rest = || now() + AUDIT_PERIOD.max(4 * began.elapsed());
             let outcome = async {
                 self.writer.mend(&store).await?;
                 // A restore would take that backup instead.
@@ -208,7 +212,8 @@ impl Stream<'_> {
                 }
                 let last = search::last(&store).await?;
                 is_ours = last.moment.changes.id == self.id;
-                Backup::of_moment(store.clone(), last).await.map(drop)
+                let backup = Backup::of_moment(store.clone(), last).await?;
+                readback.go_on(&backup, *next.insert(after_a_rest())).await
             };
             let outcome = outcome.await.or_else(|error| match planted!("archive-audits-nothing") {
                 true => Ok(()),
@@ -219,13 +224,15 @@ impl Stream<'_> {
             match outcome {
                 Err(error @ Error::OtherDatabase(_)) => return Err(error),
                 Err(error @ Error::Damaged(_)) if is_ours => {
-                    tracing::error!("the place has lost an object that its last moment needs");
+                    tracing::error!(
+                        "the place has lost an object that its last moment needs, or a part of one"
+                    );
                     return Err(error);
                 }
                 Err(error) if is_news => tracing::error!(%error, "the archive cannot be restored"),
                 _ => {}
             }
-            sleep(AUDIT_PERIOD.max(4 * began.elapsed())).await;
+            sleep_until(next.unwrap_or_else(after_a_rest)).await;
         }
     }
 

@@ -109,8 +109,7 @@ impl Run {
                 self.may_end |= contents.is_empty();
                 self.changes = contents.into();
             } else if self.frames.is_finished() {
-                let early = || Error::damaged(format!("{} ends early", self.name));
-                return self.may_end.then_some(None).ok_or_else(early);
+                return self.may_end.then_some(None).ok_or_else(|| Error::ends_early(&self.name));
             } else {
                 let bytes = self.read_ahead().expect("an unfinished run has more to read").await?;
                 read.set(read.get() + bytes.len() as u64);
@@ -132,7 +131,7 @@ pub struct Merge<'a> {
 impl<'a> Merge<'a> {
     /// It adds the bytes that it reads to `read`.
     pub async fn open(backup: &Backup, read: &'a Cell<u64>) -> Result<Self> {
-        let Backup { store, manifest, later } = backup;
+        let Backup { store, manifest, later, .. } = backup;
         let share = READ_AHEAD / (manifest.changes.len() + later.len()).max(1) as u64;
         let open = |(number, (name, length)): (usize, (String, u64))| {
             let mut run = Run {

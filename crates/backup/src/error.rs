@@ -112,6 +112,10 @@ impl Error {
         Self::Damaged(format!("{name} is missing"))
     }
 
+    pub(crate) fn ends_early(name: &str) -> Self {
+        Self::damaged(format!("{name} ends early"))
+    }
+
     pub(crate) fn unreadable(name: &str) -> impl Fn(serde_json::Error) -> Self + Copy {
         move |cause| Self::Damaged(format!("{name} cannot be read ({cause})"))
     }

@@ -28,6 +28,7 @@ mod location;
 mod manifest;
 mod moments;
 mod pages;
+mod readback;
 mod restore;
 mod rivals;
 mod search;

@@ -181,7 +181,7 @@ async fn names_to_the_last(store: &Store, folder: &str) -> Result<BTreeSet<Strin
     let mut names = store.names(folder).await?;
     if let Some(last) = last.filter(|_| !planted!("archive-trusts-listings"))
         && names.insert(last.clone())
-        && store.length(&format!("{folder}/{last}")).await?.is_some()
+        && store.head(&format!("{folder}/{last}")).await?.is_some()
     {
         return store.names_with(folder, &last).await;
     }

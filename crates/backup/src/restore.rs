@@ -13,6 +13,7 @@ use baton_model::{BlockId, Page};
 use baton_storage::map::{FIRST_OF_THE_LIVES, SYSTEM_AREA};
 use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
 
 use crate::changes::Merge;
 use crate::moments::{Entry, Moment};
@@ -31,6 +32,8 @@ pub struct Backup {
     pub manifest: Manifest,
     /// The runs that lead from a base to the moment, with the lengths that they were found to have.
     pub(crate) later: Vec<(String, u64)>,
+    /// How the store showed those, and then the manifest's objects.
+    pub(crate) shown: Vec<(String, ObjectMeta)>,
 }
 
 impl Backup {
@@ -72,13 +75,13 @@ impl Backup {
 
     async fn of(store: Store, manifest: Manifest) -> Result<Self> {
         let objects = Vec::from_iter(manifest.block_objects().chain(manifest.change_objects()));
-        let found = measure(&store, objects.iter().map(|(name, _)| name.clone()).collect()).await?;
-        for ((name, length), (_, found)) in objects.into_iter().zip(found) {
+        let shown = measure(&store, objects.iter().map(|(name, _)| name.clone()).collect()).await?;
+        for ((name, length), found) in objects.into_iter().zip(shown.iter().map(|it| it.1.size)) {
             if found != length {
                 return Err(Error::damaged(format!("{name} has {found} bytes, not {length}")));
             }
         }
-        Ok(Self { store, manifest, later: Vec::new() })
+        Ok(Self { store, manifest, later: Vec::new(), shown })
     }
 
     pub(crate) async fn of_moment(store: Store, entry: Entry) -> Result<Self> {
@@ -87,8 +90,11 @@ impl Backup {
         let Moment { last_life, clock, level, .. } = moment;
         let (taken_at, base) = (moment.latest.to_string(), moment.read_base(&store).await?);
         let manifest = Manifest { taken_at, last_life, clock, level: Some(level), ..base };
-        let later = measure(&store, moment.changes.names()).await?;
-        Ok(Self { later, ..Self::of(store, manifest).await? })
+        let shown = measure(&store, moment.changes.names()).await?;
+        let mut backup = Self::of(store, manifest).await?;
+        backup.later = shown.iter().map(|(name, it)| (name.clone(), it.size)).collect();
+        backup.shown.splice(..0, shown);
+        Ok(backup)
     }
 
     /// Does all that a restore does but write. Returns the number of blocks.
@@ -152,7 +158,7 @@ impl Backup {
         progress: Progress<'_>,
         mut output: impl AsyncFnMut(Vec<Page>) -> Result<()>,
     ) -> Result<u64> {
-        let (Self { store, manifest, later }, read) = (self, Cell::new(0));
+        let (Self { store, manifest, later, .. }, read) = (self, Cell::new(0));
         let objects = manifest.block_objects().enumerate();
         let objects = objects.filter_map(|(number, it)| wants(manifest.span(number)).then_some(it));
         let (block_size, objects) = (manifest.block_size, Vec::from_iter(objects));
@@ -204,17 +210,17 @@ impl Backup {
     }
 }
 
-/// Gives each name its object's length. All must be there.
-async fn measure(store: &Store, names: Vec<String>) -> Result<Vec<(String, u64)>> {
+/// Gives each name what the store says of its object. All must be there.
+async fn measure(store: &Store, names: Vec<String>) -> Result<Vec<(String, ObjectMeta)>> {
     let folders =
         BTreeSet::from_iter(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.0)));
     let lists = stream::iter(folders).map(|folder| store.list(folder));
     let present = lists.buffered(READS_IN_FLIGHT).try_concat().await?;
     let measure = async |name: String| match present.get(&name) {
-        Some(&length) => Ok((name, length)),
+        Some(shown) => Ok((name, shown.clone())),
         None => {
-            let length = store.length(&name).await?.ok_or_else(|| Error::lacks(&name))?;
-            Ok((name, length))
+            let shown = store.head(&name).await?.ok_or_else(|| Error::lacks(&name))?;
+            Ok((name, shown))
         }
     };
     stream::iter(names).map(&measure).buffered(READS_IN_FLIGHT).try_collect().await

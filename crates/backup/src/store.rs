@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::client::HttpError;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -116,14 +116,17 @@ impl Store {
         Ok(true)
     }
 
-    /// The length of each object under `prefix`, by its name. A store may leave some out, so no caller
+    /// What the store says of each object under `prefix`, by its name. A store may leave some out, so no caller
     /// may conclude from this alone that an object is not there.
-    pub(crate) async fn list(&self, prefix: &str) -> Result<baton_model::HashMap<String, u64>> {
-        let lengths = || {
+    pub(crate) async fn list(
+        &self,
+        prefix: &str,
+    ) -> Result<baton_model::HashMap<String, ObjectMeta>> {
+        let list = || {
             let objects = self.objects.list(Some(&prefix.into()));
-            objects.map_ok(|object| (object.location.into(), object.size)).try_collect()
+            objects.map_ok(|object| (object.location.to_string(), object)).try_collect()
         };
-        self.persist(self.read_patience, lengths).await
+        self.persist(self.read_patience, list).await
     }
 
     /// The names of the objects in a folder, without the folder's.
@@ -148,10 +151,10 @@ impl Store {
     }
 
     /// None if the object is not there.
-    pub(crate) async fn length(&self, name: &str) -> Result<Option<u64>> {
+    pub(crate) async fn head(&self, name: &str) -> Result<Option<ObjectMeta>> {
         let name = Path::from(name);
-        let length = || async { unless_missing(self.objects.head(&name).await.map(|it| it.size)) };
-        self.persist(self.read_patience, length).await
+        let head = || async { unless_missing(self.objects.head(&name).await) };
+        self.persist(self.read_patience, head).await
     }
 
     /// The folders directly under `prefix`, in order.
@@ -261,7 +264,7 @@ impl Store {
             .persist(self.read_patience, || self.objects.get_range(&path, range.clone()))
             .await?;
         let is_whole = bytes.len() as u64 == range.end - range.start;
-        is_whole.then_some(bytes).ok_or_else(|| Error::damaged(format!("{name} ends early")))
+        is_whole.then_some(bytes).ok_or_else(|| Error::ends_early(name))
     }
 }
 

@@ -136,11 +136,11 @@ impl<'a> Writer<'a> {
         Self { store, ..self }
     }
 
-    /// Writes again what the place must hold beside the moments, if that is gone.
+    /// Writes again what the place must hold beside the moments, if that is gone or damaged.
     pub async fn mend(&self, store: &Store) -> Result<()> {
         claim::renew(store, self.storage.database()).await?;
         let (name, announced) = (Announcement::name(&self.id), self.announced.borrow().clone());
-        if store.get(&name).await?.is_none() {
+        if store.get_sound_record::<Announcement>(&name).await?.is_none() {
             store.put_record(&name, &announced).await?;
             self.hour.set(None);
         }

@@ -1,4 +1,4 @@
-//! Stores that lose objects, or leave them out of their listings.
+//! Stores that lose or damage objects, or leave them out of their listings.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,7 +69,15 @@ fn a_backup_that_cannot_see_its_own_claim_takes_no_place() {
     });
 }
 
-async fn lose(kind: &str) {
+/// Gives what is left of an object.
+type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+
+const DELETION: Harm = |_| None;
+const EMPTYING: Harm = |_| Some(Vec::new());
+const HALVING: Harm = |bytes| Some(bytes[..bytes.len() / 2].into());
+const REPLACEMENT: Harm = |bytes| Some(bytes.into_iter().rev().collect());
+
+async fn lose(kind: &str, harm: Harm) {
     let stage = Stage::start(1).await;
     sleep(2 * SECOND).await;
     let (_, health) = start_with(&stage, DAY, 64 << 10).await;
@@ -84,12 +92,15 @@ async fn lose(kind: &str) {
     let lost = stage.bucket.names(kind).await;
     assert!(!lost.is_empty(), "there is no {kind}");
     for name in &lost {
-        stage.bucket.remove(name).await;
+        if let Some(left) = harm(stage.bucket.remove(name).await) {
+            stage.bucket.insert(name, &left).await;
+        }
     }
     sleep(6 * SECOND).await;
+    let restore = async || Backup::open(stage.store.clone()).await?.verify(&|_, _| ()).await;
     for _ in 0..100 {
         if health.check().is_ok()
-            && let Err(error) = Backup::open(stage.store.clone()).await
+            && let Err(error) = restore().await
         {
             panic!("it is healthy, but {error}");
         }
@@ -102,13 +113,33 @@ async fn lose(kind: &str) {
     }
 }
 
-#[test]
-fn an_archive_is_healthy_only_while_it_can_be_restored_and_mends_any_loss() {
+fn lose_each_kind(harm: Harm) {
     let of_moments = ["", "/manifest.json", "/blocks/", "/changes/", "/pieces/", "moments/"];
     for kind in of_moments.into_iter().chain(["archive.json", "writers/", "hours/", "last/"]) {
-        baton_simhost::run(1, lose(kind));
+        baton_simhost::run(1, lose(kind, harm));
     }
-    catches(|_| lose("/blocks/"), "archive-audits-nothing", &["it is healthy, but"]);
+}
+
+#[test]
+fn an_archive_is_healthy_only_while_it_can_be_restored_and_mends_any_loss() {
+    lose_each_kind(DELETION);
+    catches(|_| lose("/blocks/", DELETION), "archive-audits-nothing", &["it is healthy, but"]);
+}
+
+#[test]
+fn an_archive_mends_objects_that_are_cut_short() {
+    [EMPTYING, HALVING].into_iter().for_each(lose_each_kind);
+    catches(|_| lose("/pieces/", EMPTYING), "archive-reads-nothing-back", &["it is healthy, but"]);
+}
+
+#[test]
+fn an_archive_mends_objects_that_are_replaced_by_others_of_their_length() {
+    lose_each_kind(REPLACEMENT);
+    catches(
+        |_| lose("/blocks/", REPLACEMENT),
+        "archive-reads-nothing-back",
+        &["it is healthy, but"],
+    );
 }
 
 #[test]
