@@ -249,7 +249,7 @@ impl Environment {
         })
     }
 
-    /// Applies a routine's `SET` clauses, until the result is dropped.
+    /// Applies a routine's `SET` clauses, with the current role's rights, until the result is dropped.
     pub(super) fn set_for_call(&self, clauses: &[(String, String)]) -> Result<impl Drop> {
         if self.access.is_acting() {
             clauses
@@ -257,6 +257,9 @@ impl Environment {
                 .try_for_each(|(name, _)| crate::settings::refuse_change_of_role(name))?;
         }
         let (settings, directory) = (&self.session.settings, self.access.directory());
+        for (name, _) in clauses {
+            crate::settings::Settings::require_right(self.access.role(), name, &directory)?;
+        }
         let modes = self.session.modes();
         let outer = settings.borrow_mut().enter_routine(clauses, &directory)?;
         self.apply_settings();

@@ -162,4 +162,22 @@ SELECT set_config('session_replication_role', 'replica', true);
 ALTER ROLE replica_clerk SET session_replication_role = replica;
 -- => ERROR:  42501
 RESET ROLE;
+
+-- So does a routine's clause, for whoever it runs as.
+CREATE FUNCTION as_caller() RETURNS text SET session_replication_role = replica
+    RETURN current_setting('session_replication_role');
+CREATE FUNCTION as_owner() RETURNS text SECURITY DEFINER SET session_replication_role = replica
+    RETURN current_setting('session_replication_role');
+SET ROLE replica_clerk;
+SELECT as_caller();
+-- => ERROR:  42501
+SELECT as_owner();
+-- => replica
+RESET ROLE;
+SELECT as_caller();
+-- => replica
+ALTER FUNCTION as_owner OWNER TO replica_clerk;
+SELECT as_owner();
+-- => ERROR:  42501
+DROP FUNCTION as_caller, as_owner;
 DROP ROLE replica_clerk;
