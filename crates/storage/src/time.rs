@@ -2,6 +2,7 @@
 //!
 //! A node *follows* the mirrors: it keeps measuring their clocks against its own monotonic one, and goes by
 //! the time that a majority of them has reached. So neither its own wall clock nor one mirror's can lead it astray.
+//! If it has measured only two of three, the time that was given out so far shows which of them is wrong.
 //!
 //! That leaves nodes a fraction of a round trip apart. So each message between members, and each tick,
 //! also carries its sender's time, and the receiver *hears* it: none of its later readings is as low. This is
@@ -20,6 +21,8 @@ use crate::seats::MAX_MIRRORS;
 const STEP: i64 = 1000;
 /// However slow an answer, no node is put further ahead of a mirror's clock than this.
 const MAX_LEAD: i64 = 100_000_000;
+/// Two clocks that are this close vouch for each other.
+const AGREEMENT: i64 = 1_000_000_000;
 /// Two clocks are taken to drift apart by at most one part in so many.
 const DRIFT: i64 = 10_000;
 /// An offset that loses to any other, and leaves room for arithmetic.
@@ -61,6 +64,8 @@ fn nanos(instant: Instant) -> i64 {
 pub struct ClusterTime {
     /// What to add to the monotonic clock, to get the mirrors' time.
     offset: AtomicI64,
+    /// The same for the latest that their time may be, whatever the unmeasured ones show.
+    possible: AtomicI64,
     /// What to add to half of the monotonic clock, to get past all that has been read or heard.
     floor: AtomicI64,
     /// The latest time that was read from the machine's clock, for want of the mirrors'.
@@ -76,7 +81,8 @@ pub struct ClusterTime {
 impl Default for ClusterTime {
     fn default() -> Self {
         let (unguided, kept, stored, has_past) = Default::default();
-        Self { offset: UNSET.into(), floor: UNSET.into(), unguided, kept, stored, has_past }
+        let [offset, possible, floor] = [UNSET; 3].map(AtomicI64::new);
+        Self { offset, possible, floor, unguided, kept, stored, has_past }
     }
 }
 
@@ -118,17 +124,19 @@ impl ClusterTime {
         self.offset.load(SeqCst) != UNSET
     }
 
-    /// What the mirrors' clocks show. It may go back, and means nothing until they are followed.
+    /// The latest that the mirrors' clocks may show. It may go back, and means nothing until they are followed.
     pub fn of_mirrors(&self) -> Time {
-        Time(nanos(baton_host::now()) + self.offset.load(SeqCst))
+        Time(nanos(baton_host::now()) + self.possible.load(SeqCst))
     }
 
-    pub(crate) fn follow(&self, offset: i64) {
+    pub(crate) fn follow(&self, offsets: Offsets) {
         let (own, now) = (self.unguided.swap(0, SeqCst), nanos(baton_host::now()));
+        let offset = offsets.choose(self.at(now) - now);
         // As the level rises, a machine's clock hands over without a step back, unless it was wild.
         if own <= now + offset + 10 * MAX_LEAD {
             self.hear(Time(own));
         }
+        self.possible.store(offsets.possible, SeqCst);
         self.offset.store(offset, SeqCst);
     }
 
@@ -183,6 +191,31 @@ struct Bounds {
     at: i64,
 }
 
+/// Where the mirrors' time lies. The two differ only while a mirror has never been measured.
+#[derive(Clone, Copy)]
+pub(crate) struct Offsets {
+    /// A majority has reached this.
+    reached: i64,
+    possible: i64,
+    /// That of the machine's own clock.
+    own: i64,
+}
+
+impl Offsets {
+    /// `given` is the offset of the time that was given out so far. If that is nearer to the later clock, the
+    /// earlier is the wrong one. A leap can't be taken back, so it also needs the word of the machine's clock.
+    fn choose(self, given: i64) -> i64 {
+        let Self { reached, possible, own } = self;
+        if given <= reached.midpoint(possible).max(reached + MAX_LEAD) {
+            reached
+        } else if (own - possible).abs() <= AGREEMENT {
+            possible
+        } else {
+            given.min(possible)
+        }
+    }
+}
+
 impl Survey {
     /// The mirror read its clock at some moment between the question and the answer.
     pub fn add(&mut self, seat: usize, [asked, answered]: [Instant; 2], clock: Time) {
@@ -199,9 +232,9 @@ impl Survey {
         self.0[seat] = Some(new);
     }
 
-    /// The highest that `quorum` mirrors have reached. A silent one counts as it was last measured. The
+    /// `None` until `quorum` mirrors have answered. A silent one counts as it was last measured. The
     /// machine's `own` clock stands for any that it can't be told from.
-    pub fn offset(&self, quorum: usize, (own, now): (Time, Instant)) -> Option<i64> {
+    pub fn offsets(&self, quorum: usize, (own, now): (Time, Instant)) -> Option<Offsets> {
         let own = own.0 - nanos(now);
         let estimate = |Bounds { least, most, .. }| {
             let most = most.min(least + MAX_LEAD);
@@ -210,7 +243,11 @@ impl Survey {
         let mut offsets = self.0.map(|bounds| bounds.map(estimate));
         offsets.sort_unstable();
         let quorum = if planted!("rule-27-one-mirror-sets-the-time") { 1 } else { quorum };
-        offsets[MAX_MIRRORS - quorum]
+        let reached = offsets[MAX_MIRRORS - quorum]?;
+        let is_decided =
+            offsets[0].is_some() || planted!("rule-27-slow-mirror-of-two-sets-the-time");
+        let possible = if is_decided { reached } else { offsets[MAX_MIRRORS - 1]? };
+        Some(Offsets { reached, possible, own })
     }
 }
 
@@ -227,7 +264,7 @@ mod tests {
         for (seat, offset) in mirrors.iter().enumerate() {
             survey.add(seat, [at(10), at(12)], Time((11 + offset) * MS));
         }
-        survey.offset(2, (Time((12 + own) * MS), at(12))).map(|offset| offset / MS)
+        survey.offsets(2, (Time((12 + own) * MS), at(12))).map(|it| it.choose(UNSET) / MS)
     }
 
     #[test]
@@ -240,6 +277,17 @@ mod tests {
     }
 
     #[test]
+    fn of_two_clocks_the_one_counts_that_the_time_has_gone_by() {
+        let choose = |own, given| Offsets { reached: 0, possible: HOUR, own }.choose(given);
+        for given in [UNSET, 0, 60_000 * MS] {
+            assert_eq!(choose(HOUR, given), 0);
+        }
+        assert_eq!(choose(HOUR + MS, HOUR - 60_000 * MS), HOUR);
+        assert_eq!(choose(0, HOUR - 60_000 * MS), HOUR - 60_000 * MS);
+        assert_eq!(choose(0, 2 * HOUR), HOUR);
+    }
+
+    #[test]
     fn the_machines_clock_is_used_while_it_cannot_be_told_from_the_mirrors() {
         assert_eq!(offset(&[500, 500, 500], 501), Some(501));
         assert_eq!(offset(&[500, 500, 500], 502), Some(500));
@@ -248,7 +296,7 @@ mod tests {
     #[test]
     fn a_slow_answer_neither_blurs_a_quick_one_nor_puts_the_time_far_ahead() {
         let (mut survey, at) = (Survey::default(), |ms| Instant::from_nanos((ms * MS) as u64));
-        let offset = |survey: &Survey| survey.offset(1, (Time(HOUR), at(0))).unwrap() / MS;
+        let offset = |survey: &Survey| survey.offsets(1, (Time(HOUR), at(0))).unwrap().reached / MS;
         survey.add(0, [at(0), at(5000)], Time(5000 * MS));
         assert_eq!(offset(&survey), 50);
         survey.add(0, [at(5000), at(5002)], Time(5001 * MS));
@@ -262,9 +310,11 @@ mod tests {
     fn a_clock_that_is_ahead_runs_at_half_speed_until_the_mirrors_catch_up() {
         baton_simhost::run(1, async {
             let (time, second) = (ClusterTime::default(), Duration::from_secs(1));
-            time.follow(HOUR);
+            let follow =
+                |offset| time.follow(Offsets { reached: offset, possible: offset, own: 0 });
+            follow(HOUR);
             let before = time.read();
-            time.follow(HOUR - 2000 * MS);
+            follow(HOUR - 2000 * MS);
             baton_host::sleep(2 * second).await;
             assert_eq!(time.read().since(before).as_millis(), 1000);
             baton_host::sleep(3 * second).await;

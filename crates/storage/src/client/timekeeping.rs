@@ -34,8 +34,8 @@ impl Storage {
                     link.time.hear_from_mirror(latest);
                     survey.borrow_mut().add(seat, [asked, now()], clock);
                     let own = (Time::of_machine(), now());
-                    if let Some(offset) = survey.borrow().offset(fan.quorum(), own) {
-                        link.time.follow(offset);
+                    if let Some(offsets) = survey.borrow().offsets(fan.quorum(), own) {
+                        link.time.follow(offsets);
                         link.time_measured.notify_waiters();
                         self.log_lead(&was_ahead);
                     }

@@ -24,8 +24,6 @@ const TIME: usize = 8;
 const LEAD: Duration = Duration::from_millis(20);
 /// A stored time that is further ahead of the mirrors came from a wild clock, which has been corrected.
 const MAX_SETBACK: Duration = Duration::from_secs(3600);
-/// One mirror's wild clock may count until the last has answered.
-const LAST_ANSWER: Duration = Duration::from_secs(1);
 /// A damaged block is left alone for this long, until `baton check` may have mended it.
 const RETRY: Duration = Duration::from_secs(60);
 const READS_AT_ONCE: usize = 8;
@@ -58,15 +56,12 @@ async fn recall_slot(life: &Life, cache: &Cache, slot: Slot) -> Result<()> {
     let (time, id) = (life.storage().time(), address(slot));
     let block = unless_damaged(patiently(async || cache.read(id).await).await)?;
     let stored = Time(block.map_or(0, |block| get_u64(&block, TIME) as i64));
-    let is_wild = || stored.since(time.of_mirrors()) > MAX_SETBACK;
-    if is_wild() {
-        baton_host::sleep(LAST_ANSWER).await;
-    }
-    if !is_wild() {
+    let setback = stored.since(time.of_mirrors());
+    if setback <= MAX_SETBACK {
         time.hear(stored);
         return Ok(());
     }
-    let seconds = stored.since(time.of_mirrors()).as_secs();
+    let seconds = setback.as_secs();
     tracing::warn!(seconds, "storage's clocks are far behind the last commits, so now() goes back");
     store(cache, slot, Time(0)).await.map(drop)
 }
