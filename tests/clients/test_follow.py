@@ -291,6 +291,49 @@ def test_the_cut_over_compares_generated_values(move: Move) -> None:
     move.run("--finish")
 
 
+def test_the_cut_over_reads_no_table_whose_generated_values_are_exact(move: Move) -> None:
+    formulas = {
+        "total": "numeric(9, 2) GENERATED ALWAYS AS (coalesce(price, 0) * id - 1) STORED",
+        "joined": "text GENERATED ALWAYS AS (name || '}{X') STORED",
+        "lowered": "text GENERATED ALWAYS AS (lower(name)) STORED",
+        "floating": "float8 GENERATED ALWAYS AS (price::float8 * id) STORED",
+    }
+    for name, formula in formulas.items():
+        columns = f"id int PRIMARY KEY, price numeric, name varchar, made {formula}"
+        ask(move.source, f"CREATE TABLE {name} ({columns})")
+        ask(move.source, f"INSERT INTO {name} VALUES (3, 1.005, 'Ann')")
+    move.start()
+    said = move.run("--finish")
+    assert [name for name in formulas if f"public.{name}" in said] == ["lowered", "floating"]
+    assert contents(move.target) == contents(move.source)
+
+
+def test_the_cut_over_compares_a_table_whose_labels_were_swapped(move: Move) -> None:
+    ask(move.source, "CREATE TYPE state AS ENUM ('paid', 'due'); CREATE DOMAIN states AS state[]")
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, history states)")
+    ask(move.source, "INSERT INTO t VALUES (1, '{paid}')")
+    move.start()
+    for old, new in ("paid", "x"), ("due", "paid"), ("x", "due"):
+        ask(move.source, f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'")
+    assert "(1) has other values" in move.run("--finish", status=1)
+    ask(move.source, "UPDATE t SET history = history || '{}'")
+    move.run("--finish")
+
+
+@pytest.mark.parametrize("flags", [["--compare"], ["--finish", "--compare"]])
+def test_the_cut_over_remembers_a_difference(move: Move, flags: list[str]) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    ask(move.target, "DELETE FROM t WHERE id = 7")
+    for attempt in flags, ["--finish"]:
+        assert "(7) is only on the source" in move.run(*attempt, status=1)
+    ask(move.target, "INSERT INTO t VALUES (7, 7)")
+    ask(move.source, "ALTER TABLE t FORCE ROW LEVEL SECURITY")
+    assert "forced on its owner" in move.run("--finish", status=1)
+    ask(move.target, "ALTER TABLE t FORCE ROW LEVEL SECURITY")
+    move.run("--finish")
+
+
 def test_the_database_keeps_its_owner_and_its_privileges(move: Move) -> None:
     name = move.source.database
     roles = [f"{name}_{role}" for role in ("owner", "clerk", "intern")]

@@ -20,7 +20,7 @@ pub struct Listed {
     pub file: String,
     /// It differs after any DDL that could have changed its rows, or their table's name, without a word in the stream.
     pub storage: String,
-    /// The stream may not give the target its rows: it is unlogged, or the target computes a column anew.
+    /// The stream may not give the target its rows: it is unlogged, or the target may compute a column otherwise.
     pub escapes_stream: bool,
 }
 
@@ -56,12 +56,30 @@ pub struct Shape {
     pub triggers: Vec<String>,
 }
 
+/// Whether the expression `d.adbin` gives the same on any server and at any time: it only adds, subtracts,
+/// multiplies and casts exact numbers, and joins texts.
+const IS_EXACT: &str = r"d.adbin::text !~ ':varattno -' AND NOT EXISTS (
+    SELECT FROM regexp_matches(d.adbin::text, '\{(\w+)', 'g') node
+    WHERE node[1] NOT IN ('VAR', 'CONST', 'OPEXPR', 'FUNCEXPR', 'RELABELTYPE', 'COALESCEEXPR')
+    UNION ALL SELECT FROM regexp_matches(d.adbin::text, 'funcid (\d+)', 'g') called
+    LEFT JOIN pg_proc p ON p.oid = called[1]::oid AND p.oid < 10000 AND p.proargtypes::oid[] <@ '{20, 21, 23, 25, 1700}'
+        AND p.proname ~ '^(int[248]+(pl|mi|mul|um)?|numeric(_(add|sub|mul|uminus))?|textcat)$'
+    WHERE p.oid IS NULL)";
+
+/// The versions of the labels of each enum that the table `c` holds, at any depth.
+const LABELS: &str = "WITH RECURSIVE held(oid) AS (
+        SELECT c.reltype UNION SELECT part FROM held JOIN pg_type t USING (oid), LATERAL (
+            VALUES (t.typelem), (t.typbasetype) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
+        ) parts(part) WHERE part >= 10000)
+    SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM held JOIN pg_enum e ON e.enumtypid = held.oid";
+
 /// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
     let sql = format!(
         "SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u'
-             OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's'), (
-             SELECT md5(n.xmin || ' ' || c.xmin || ' ' || string_agg(a.xmin::text, ' ' ORDER BY a.attnum))
+             OR EXISTS (SELECT FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+                 WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({IS_EXACT})), (
+             SELECT md5(concat_ws(' ', n.xmin, c.xmin, string_agg(a.xmin::text, ' ' ORDER BY a.attnum), ({LABELS})))
              FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
          FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
          WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages, c.oid"

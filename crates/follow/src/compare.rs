@@ -29,8 +29,8 @@ pub struct Verdict {
     pub tables: usize,
     pub rows: u64,
     pub differences: Vec<String>,
-    /// Records that the equal tables are so in their present storage.
-    pub statements: Vec<String>,
+    /// Records that the equal tables are so in their present storage, and that the others are in doubt.
+    statements: Vec<String>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -44,6 +44,12 @@ struct Reading {
     sql: String,
     key_width: usize,
     hasher: RandomState,
+}
+
+impl Verdict {
+    pub async fn record(&self, target: &mut Connection) -> Result<()> {
+        target.run(&list(&self.statements, ";")).await.map(drop)
+    }
 }
 
 impl Reading {
@@ -172,15 +178,12 @@ impl Moment {
                 let Verdict { tables, rows: all, differences, statements } =
                     &mut *verdict.borrow_mut();
                 (*tables, *all) = (*tables + 1, *all + rows);
-                let record = format!(
+                statements.push(format!(
                     "UPDATE baton_follow.tables SET storage = {} WHERE source_oid = {}",
-                    literal(&table.storage),
+                    literal(if difference.is_none() { &table.storage } else { "" }),
                     table.oid
-                );
-                match difference {
-                    Some(difference) => differences.push(difference),
-                    None => statements.push(record),
-                }
+                ));
+                differences.extend(difference);
             }
             Result::Ok(())
         };

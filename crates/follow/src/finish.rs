@@ -61,11 +61,12 @@ async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec
     } else if !compares {
         let names = list(altered.iter().map(|it| &it.name), ", ");
         follower.say(format_args!(
-            "comparing what is new, altered, rewritten, unlogged or generated: {names}"
+            "comparing what the stream can't vouch for: {names}"
         ));
     }
     let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
-    Ok(Moment::new(follower, snapshot).await?.rows(follower, is_doubtful).await?.differences)
+    let verdict = Moment::new(follower, snapshot).await?.rows(follower, is_doubtful).await?;
+    verdict.record(&mut target).await.map(|()| verdict.differences)
 }
 
 /// Returns once all is applied and alike, with the statements that set the sequences.

@@ -266,7 +266,7 @@ impl Follower {
         turns.leave().await?;
         let mut differences = moment.schemas(self).await?;
         let verdict = moment.rows(self, |_| true).await?;
-        self.target.connect(Purpose::Reading).await?.run(&list(verdict.statements, ";")).await?;
+        verdict.record(&mut self.target.connect(Purpose::Reading).await?).await?;
         differences.extend(verdict.differences);
         if !differences.is_empty() {
             stop!("the two sides differ:\n- {}", list(differences, "\n- "));

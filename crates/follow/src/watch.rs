@@ -74,7 +74,7 @@ async fn note_ddl(follower: &Follower) -> Infallible {
         let mut notes = schema::new_differences(&mut source, &mut target).await?;
         for table in schema::altered_tables(&mut source, &mut target).await? {
             notes.push(format!(
-                "{} is new, altered or rewritten on the source: run --compare",
+                "{} is new, altered or rewritten on the source, or was found to differ: run --compare",
                 table.name
             ));
         }

@@ -21,6 +21,7 @@ impl Outline {
         let queries = [
             format!(
                 "{kind} || ' ' || {relation} || CASE WHEN c.relrowsecurity THEN ' with row security' ELSE '' END
+                     || CASE WHEN c.relforcerowsecurity THEN ' forced on its owner' ELSE '' END
                  FROM {relations} WHERE c.relkind NOT IN ('i', 'I')"
             ),
             format!(
