@@ -350,6 +350,18 @@ def test_the_database_keeps_its_owner_and_its_privileges(move: Move) -> None:
     assert ask(move.target, rights) == ask(move.source, rights)
 
 
+def test_a_role_keeps_its_limits_and_its_predefined_roles(move: Move) -> None:
+    role = f"{move.source.database}_auditor"
+    limits = "LOGIN CREATEROLE CONNECTION LIMIT 2 VALID UNTIL '2020-01-01 00:00+00'"
+    ask(move.source, SMALL, f"CREATE ROLE {role} {limits} IN ROLE pg_read_all_data, pg_monitor")
+    move.start()
+    move.run("--finish")
+    facts = f"""SELECT rolconnlimit, rolvaliduntil, has_table_privilege(oid, 't', 'SELECT'),
+        pg_has_role(oid, 'pg_monitor', 'USAGE') FROM pg_roles WHERE rolname = '{role}'"""
+    assert ask(move.target, facts) == ask(move.source, facts)
+    ask(move.source, f"DROP ROLE {role}")
+
+
 def test_ddl_on_the_source_is_noted_while_it_follows(move: Move) -> None:
     ask(move.source, SMALL, "CREATE TABLE old (n int PRIMARY KEY)")
     move.start()

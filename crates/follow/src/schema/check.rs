@@ -117,14 +117,18 @@ pub async fn missing_roles(
     // PostgreSQL keeps no record of what its first role has.
     let [first] = source.one("SELECT quote_ident(pg_get_userbyid(10))").await?;
     let has_something = [" ", ";"].iter().any(|end| script.contains(&format!(" {first}{end}")));
+    let version = source::version(source).await?;
+    // From release 16 on, `CREATEROLE` allows less than it would on the target.
     let sql = format!("WITH RECURSIVE used(oid) AS (
             SELECT refobjid FROM pg_shdepend
             WHERE (SELECT oid FROM pg_database WHERE datname = current_database())
                 = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+            UNION SELECT oid FROM pg_roles WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
             UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid)
         SELECT rolname, concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcanlogin THEN 'LOGIN' END,
             CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
-            CASE WHEN NOT rolinherit THEN 'NOINHERIT' END)
+            CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolcreaterole AND {version} < 16 THEN 'CREATEROLE' END,
+            'CONNECTION LIMIT ' || nullif(rolconnlimit, -1), 'VALID UNTIL ' || quote_literal(rolvaliduntil))
         FROM pg_roles JOIN used USING (oid) WHERE rolname !~ '^pg_' ORDER BY 1");
     let existing = target.rows::<1>("SELECT rolname FROM pg_roles").await?.concat();
     let used: Vec<[String; 2]> = source.rows(&sql).await?;
@@ -134,7 +138,7 @@ pub async fn missing_roles(
         names.push(name.clone());
     }
     // In the target, as in PostgreSQL 15, a member may always set the role, and inherits by its own attribute.
-    let (inherits, sets) = match source::version(source).await? {
+    let (inherits, sets) = match version {
         ..16 => ("rolinherit", "true"),
         _ => ("bool_or(inherit_option)", "bool_or(set_option)"),
     };
@@ -144,8 +148,12 @@ pub async fn missing_roles(
          GROUP BY roleid, rolname, rolinherit HAVING {inherits} OR {sets}"
     );
     for [group, member, is_plain] in source.rows(&sql).await? {
-        // A role that the target has already may be someone else, and so gains no members.
-        if !names.contains(&group) || used.iter().all(|[name, _]| *name != member) {
+        // A role that the target has already may be someone else, and so gains no members, unless it is predefined.
+        let is_wanted = match group.starts_with("pg_") {
+            true => existing.contains(&group) && names.contains(&member),
+            false => names.contains(&group) && used.iter().any(|[name, _]| *name == member),
+        };
+        if !is_wanted {
             continue;
         }
         let (group, member) = (quote(&group), quote(&member));
@@ -153,7 +161,7 @@ pub async fn missing_roles(
             "t" => statements.push(format!("GRANT {group} TO {member}")),
             _ => obstacles.push(format!(
                 "{member} is in {group} with INHERIT or SET options that the target can't express. \
-                 Make {group} on the target first, and give it the members that you want"
+                 Make both on the target first, with the membership that you want"
             )),
         }
     }
