@@ -60,9 +60,7 @@ async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec
         return Ok(Vec::new());
     } else if !compares {
         let names = list(altered.iter().map(|it| &it.name), ", ");
-        follower.say(format_args!(
-            "comparing what the stream can't vouch for: {names}"
-        ));
+        follower.say(format_args!("comparing what the stream can't vouch for: {names}"));
     }
     let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
     let verdict = Moment::new(follower, snapshot).await?.rows(follower, is_doubtful).await?;

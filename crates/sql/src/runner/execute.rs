@@ -53,6 +53,17 @@ impl Ran {
         Ran::Completed(tag)
     }
 
+    pub fn of(command: Command, count: u64) -> Self {
+        match command {
+            Command::Select => Ran::counted("SELECT", count),
+            Command::Insert => Ran::counted("INSERT 0", count),
+            Command::Update => Ran::counted("UPDATE", count),
+            Command::Delete => Ran::counted("DELETE", count),
+            Command::Call => "CALL".into(),
+            Command::Explain => "EXPLAIN".into(),
+        }
+    }
+
     pub fn tag(&self) -> Option<&Text> {
         match self {
             Ran::Completed(tag) | Ran::Bare(tag) => Some(tag),
@@ -345,15 +356,9 @@ impl Runner {
             }
         }
         self.env.require_labels()?;
-        let ran = match plan.prepared.command() {
-            Command::Select => Ran::counted("SELECT", sent),
-            Command::Insert => Ran::counted("INSERT 0", execution.count()),
-            Command::Update => Ran::counted("UPDATE", execution.count()),
-            Command::Delete => Ran::counted("DELETE", execution.count()),
-            Command::Call => "CALL".into(),
-            Command::Explain => "EXPLAIN".into(),
-        };
-        Ok(ran.bare_if(execution.has_bare_tag()))
+        let command = plan.prepared.command();
+        let count = if plan.prepared.columns().is_some() { sent } else { execution.count() };
+        Ok(Ran::of(command, count).bare_if(execution.has_bare_tag()))
     }
 }
 

@@ -257,9 +257,16 @@ impl Conversation<'_> {
             }
             Progress::Overflowed(rows, tag) => {
                 rows.iter().try_for_each(|row| self.link.sink.put(self.link.client, row))?;
-                tag.as_str().into()
+                // As in PostgreSQL, a tag counts the rows of its own `Execute`.
+                match tag.rsplit_once(' ').filter(|(_, count)| count.parse::<u64>().is_ok()) {
+                    Some((verb, _)) => Ran::counted(verb, rows.len() as u64),
+                    None => tag.as_str().into(),
+                }
             }
-            Progress::Finished if self.result_columns(prepared)?.is_some() => "SELECT 0".into(),
+            Progress::Finished if self.result_columns(prepared)?.is_some() => {
+                let plan = prepared.last_plan();
+                plan.map_or("SELECT 0".into(), |plan| Ran::of(plan.prepared.command(), 0))
+            }
             _ => return Err(cannot_be_run(name).into()),
         })
     }

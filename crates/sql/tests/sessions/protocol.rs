@@ -86,6 +86,21 @@ fn a_portal_is_read_in_pieces_until_its_transaction_ends() {
 }
 
 #[test]
+fn a_portal_that_returns_its_changes_counts_those_of_each_execute() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int); BEGIN").await;
+        for (sql, verb) in [
+            ("INSERT INTO t VALUES (1), (1), (1) RETURNING k", "INSERT 0"),
+            ("UPDATE t SET k = k RETURNING k", "UPDATE"),
+        ] {
+            session.send([parse("", sql), bind("", "", &[])]);
+            session.send([execute("", 2), execute("", 2), execute("", 2), Sync]);
+            assert_eq!(session.answer().await, format!("1, 1, 1, {verb} 1, {verb} 0"));
+        }
+    });
+}
+
+#[test]
 fn a_portal_that_changes_rows_runs_once_and_whole() {
     with_session(async |session| {
         session.run("CREATE TABLE t (k int)").await;
