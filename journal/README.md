@@ -54,6 +54,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [The archive, and backups in parts](archive.md)
 - [A check that all nodes share](shared-check.md)
 - [Moving in from PostgreSQL](following.md)
+- [Publishing changes](publishing.md)
 
 ## Trees and transactions
 

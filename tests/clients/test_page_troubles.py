@@ -117,3 +117,17 @@ def test_a_gateways_error_is_not_taken_for_a_wrong_key(page: Page) -> None:
         page.route("**/cluster.json", lambda route: route.fulfill(status=502))
         open_page(page, node)
         expect(page.locator("#summary")).to_contain_text("This node does not answer")
+
+
+def test_a_slot_is_named_before_it_is_lost(page: Page) -> None:
+    with baton_up() as (node, *_), psycopg.connect(node.url(), autocommit=True) as session:
+        session.execute("CREATE TABLE t (memo text); CREATE PUBLICATION p FOR ALL TABLES")
+        session.execute("ALTER ROLE ALL SET max_slot_wal_keep_size = '1MB'")
+        session.execute("SELECT pg_create_logical_replication_slot('idle', 'pgoutput')")
+        open_page(page, node)
+        for words, lost in [("slot idle has used 66% of its room", 0), ("slot idle is lost", 1)]:
+            session.execute("INSERT INTO t VALUES (repeat('x', 700000))")
+            expect(page.locator("#summary")).to_contain_text(words)
+            metrics = page.request.get(f"{page.url}metrics").text()
+            assert f'baton_slot_lost{{slot="idle"}} {lost}' in metrics
+            assert 'baton_slot_max_lag_bytes{slot="idle"} 1048576' in metrics

@@ -89,11 +89,21 @@ impl Access {
 
     /// Stores a relation's changed definition, and gives it and its indexes their names.
     pub async fn save(&self, relation: impl Into<Relation>) -> Result<()> {
-        let relation = relation.into();
+        self.store_relation(relation.into(), true).await
+    }
+
+    pub(crate) async fn store_relation(
+        &self,
+        mut relation: Relation,
+        keeps_audiences: bool,
+    ) -> Result<()> {
         let store = self.begin_change(relation.oid).await?;
         store.stamp_relation(relation.oid).await?;
         let key = store::relation_key(relation.oid);
         let old = store.get::<Relation>(&key).await?;
+        if keeps_audiences {
+            Box::pin(self.keep_audiences(&mut relation, old.as_ref())).await?;
+        }
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
         self.require_room(what, old.as_ref(), &relation)?;
         self.note_change(relation.oid, || {

@@ -71,6 +71,8 @@ impl Access {
                 Relation::Table(table) => {
                     let table = Arc::make_mut(table);
                     let rows = table.tree;
+                    // The new database has no slot.
+                    table.publishing.audiences.clear();
                     table.tree = copy_tree(&statement, rows).await?;
                     for index in &mut table.indexes {
                         index.tree = match index.tree == rows {

@@ -12,6 +12,9 @@ use crate::{Blob, PublicKey};
 
 /// The option's name. A proxy must drop it from its clients' startup packets.
 pub const OPTION: &str = "_pq_.baton";
+/// The parameter by which a proxy says that it will only pass a replication connection's bytes on. A node of
+/// 0.8.0 takes it for a setting, and so still says why it refuses the connection.
+pub const PLAIN: &str = "baton.plain_relay";
 
 /// The option's value, as `Display` spells it. That begins with the proxy's levels in every release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ mod hello;
 mod key;
 mod messages;
 
-pub use hello::{Hello, OPTION};
+pub use hello::{Hello, OPTION, PLAIN};
 pub use key::{Challenge, ProxyKey, PublicKey};
 pub use messages::{
     Blob, Claim, Entry, FromNode, FromProxy, Gap, Mobility, Node, Note, Resume, Seat, Shares, View,

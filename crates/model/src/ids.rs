@@ -93,6 +93,11 @@ impl LifeId {
         Self(self.0 + spared).skip_ahead(random)
     }
 
+    /// Whether a database with this last life has been restored or overridden since it had that one.
+    pub fn has_skipped_since(self, earlier: Self) -> bool {
+        self.0.saturating_sub(earlier.0) >= Self::SKIPPED
+    }
+
     /// False if a database with this last life has never been restored or overridden.
     pub fn may_follow_a_skip(self) -> bool {
         self.0 >= Self::SKIPPED

@@ -207,6 +207,11 @@ function show(cluster) {
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
   if (nodes.some((node) => node.supplement?.lacks_room)) troubles.push("storage's disk is full");
+  for (const { name, is_lost, bytes, most_bytes } of cluster.slots) {
+    const percent = Math.floor((100 * bytes) / (most_bytes ?? Infinity));
+    if (is_lost) troubles.push(`slot ${name} is lost`);
+    else if (percent >= 50) troubles.push(`slot ${name} has used ${percent}% of its room`);
+  }
   if (blocks) troubles.push(...troublesOfBlocks(blocks));
   for (const { address, uptime_s } of restarted)
     troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);

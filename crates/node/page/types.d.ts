@@ -11,6 +11,8 @@ export interface Cluster {
   blocks: Spread | null;
   /** The running nodes that call themselves sick, members or not. */
   sick: { id: number; why: string }[];
+  /** The replication slots, with how far each is behind and may be. */
+  slots: { name: string; is_lost: boolean; bytes: number; most_bytes: number | null }[];
   /** In order of view. */
   recoveries: Recovery[];
 }

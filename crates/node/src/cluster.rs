@@ -7,7 +7,7 @@ use baton_host::timeout;
 use baton_model::{LifeId, Member, NodeId, ViewNumber};
 use baton_sql::Recovery;
 use baton_storage::{Mirror, Spread};
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -96,8 +96,9 @@ pub(crate) async fn describe(state: &State) -> Value {
         let report = operator::report(state.membership().storage(), &member.peer, &state.secret);
         timeout(REPORT_TIME, report).await.ok().and_then(Result::ok)
     };
-    let (reports, mirrors, spread) =
-        join3(join_all(view.members.iter().map(ask)), state.mirrors(), state.spread()).await;
+    let reports = join_all(view.members.iter().map(ask));
+    let (reports, mirrors, spread, slots) =
+        join4(reports, state.mirrors(), state.spread(), state.engine.slot_lags()).await;
     let recoveries =
         Recovery::from_parts(reports.iter().flatten().flat_map(|(it, _)| it.recoveries.clone()));
     let nodes = Vec::from_iter(view.members.iter().zip(reports).map(|(member, answer)| {
@@ -119,7 +120,7 @@ pub(crate) async fn describe(state: &State) -> Value {
     let sick: Vec<_> = sick.map(|(id, why)| json!({ "id": id, "why": why.to_string() })).collect();
     json!({
         "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
-        "sick": sick, "blocks": spread.as_ref().map(describe_spread), "recoveries": recoveries,
+        "sick": sick, "slots": slots, "blocks": spread.as_ref().map(describe_spread), "recoveries": recoveries,
     })
 }
 

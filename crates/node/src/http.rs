@@ -154,7 +154,11 @@ impl Server {
             return last.text.clone();
         }
         baton_host::sleep_until(last.rests_until).await;
-        let (mirrors, spread) = futures::join!(self.state.mirrors(), self.state.spread());
+        let (mirrors, spread, slots) = futures::join!(
+            self.state.mirrors(),
+            self.state.spread(),
+            self.state.engine.slot_lags()
+        );
         let started = baton_host::now();
         let text = metrics::render(
             &Report::of(&self.state),
@@ -162,6 +166,7 @@ impl Server {
             &self.state.engine.waits(),
             &mirrors,
             spread.as_ref(),
+            &slots,
         );
         let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
         *last = Metrics { text, counted_at: started, rests_until: baton_host::now() + rest };

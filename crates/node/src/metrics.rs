@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::WorkerTimes;
 use baton_http::{Exposition, Labels};
 use baton_model::waits::Cause;
-use baton_sql::Waits;
+use baton_sql::{SlotLag, Waits};
 use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Spread};
 
 use crate::cluster::Report;
@@ -19,6 +19,7 @@ pub(crate) fn render(
     waits: &Waits,
     mirrors: &[Mirror],
     spread: Option<&Spread>,
+    slots: &[SlotLag],
 ) -> String {
     let mut text = Exposition::default();
     figures(&mut text, report);
@@ -26,6 +27,7 @@ pub(crate) fn render(
     workers(&mut text);
     storage(&mut text, mirrors);
     spread.inspect(|spread| block_servers(&mut text, spread));
+    lags(&mut text, slots);
     latencies(&mut text, report, waits);
     last_recovery(&mut text, report);
     text.into()
@@ -106,6 +108,19 @@ fn storage(text: &mut Exposition, mirrors: &[Mirror]) {
         it.disk_use.map(|used| (label("address", &it.address), used.block_bytes + used.log_bytes))
     });
     text.family("storage_bytes", "The size of a storage server's blocks and logs", sizes);
+}
+
+fn lags(text: &mut Exposition, slots: &[SlotLag]) {
+    type Figure = fn(&SlotLag) -> Option<u64>;
+    let figures: [(_, _, Figure); 3] = [
+        ("slot_lost", "1 if the replication slot is lost", |it| Some(it.is_lost.into())),
+        ("slot_lag_bytes", "How much of the change feed it has not confirmed", |it| Some(it.bytes)),
+        ("slot_max_lag_bytes", "The lag at which it will be lost", |it| it.most_bytes),
+    ];
+    for (name, help, figure) in figures.into_iter().filter(|_| !slots.is_empty()) {
+        let samples = slots.iter().filter_map(|it| Some((label("slot", &it.name), figure(it)?)));
+        text.family(name, help, samples);
+    }
 }
 
 fn latencies(text: &mut Exposition, Report { sql, .. }: &Report, waits: &Waits) {

@@ -4,6 +4,7 @@
 //! [`Message`] of the `pgoutput` plugin. This is version 1 of that plugin's protocol, with values in text.
 //! Later versions send the same until they are asked for streamed or prepared transactions.
 
+mod command;
 mod frame;
 mod message;
 mod reader;
@@ -12,6 +13,7 @@ mod tuple;
 use std::fmt;
 use std::str::FromStr;
 
+pub use command::{BadCommand, Command, Options};
 pub use frame::Frame;
 pub use message::{Column, Identity, Message, Old, Relation};
 pub use tuple::{Datum, Tuple};

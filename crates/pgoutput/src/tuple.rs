@@ -35,6 +35,27 @@ fn take<'a>(rest: &mut &'a [u8]) -> Result<Datum<'a>, Malformed> {
 }
 
 impl Tuple {
+    /// Has `write` append the text of each value that is not null.
+    pub fn of_texts<T>(
+        data: impl Iterator<Item = Option<T>>,
+        mut write: impl FnMut(T, &mut Vec<u8>),
+    ) -> Self {
+        let (mut width, mut values) = (0u16, Vec::with_capacity(128));
+        for datum in data {
+            width = width.checked_add(1).expect("no table is so wide");
+            let Some(datum) = datum else {
+                values.put_u8(b'n');
+                continue;
+            };
+            values.put_slice(b"t\0\0\0\0");
+            let start = values.len();
+            write(datum, &mut values);
+            let length = (values.len() - start) as u32;
+            values[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+        }
+        Self { width, values: values.into() }
+    }
+
     pub fn width(&self) -> usize {
         self.width.into()
     }

@@ -51,6 +51,7 @@ pub fn reply(out: &mut Vec<u8>, reply: Reply<'_>) {
         }),
         Reply::CopyIn { format, columns } => copy_response(out, b'G', format, columns),
         Reply::CopyOut { format, columns } => copy_response(out, b'H', format, columns),
+        Reply::CopyBoth => copy_response(out, b'W', Format::Text, 0),
         Reply::ParameterStatus { name, value } => message(out, b'S', |out| {
             string(out, name);
             string(out, value);

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use baton_continuity::{Hello, OPTION, PublicKey};
+use baton_continuity::{Hello, OPTION, PLAIN, PublicKey};
 use baton_host::TcpStream;
-use baton_sql::{Attempt, Credentials, Engine, ScramVerifier, Session};
+use baton_sql::{Attempt, Credentials, Engine, ScramVerifier, Session, is_for_replication};
 use baton_values::{SqlError, SqlState, sql_error};
 use baton_wire::Secret;
 use ring::hmac;
@@ -115,6 +115,14 @@ impl Login {
         let applicant = applicant?;
         attempt.user = Some(shortened(&applicant.user).into());
         attempt.database = Some(shortened(&applicant.database).into());
+        let is_plain = startup.parameters.extract_if(.., |(name, _)| name == PLAIN).count() > 0;
+        let proxy = match is_for_replication(&startup.parameters) {
+            true if proxy.is_some() && !is_plain => {
+                return Err(SqlError::unsupported("replication through a proxy of 0.8.0").into());
+            }
+            true => None,
+            false => proxy,
+        };
         let credentials = self.engine.credentials(&applicant.user).await?;
         let demand = self.demand(&applicant, &credentials)?;
         attempt.method = Some(demand.method());

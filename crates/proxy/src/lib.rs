@@ -16,6 +16,7 @@ mod login;
 mod nodes;
 mod paths;
 mod pipe;
+mod plain;
 mod relay;
 mod resets;
 mod session;

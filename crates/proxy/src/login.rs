@@ -6,12 +6,12 @@
 use std::io;
 use std::net::SocketAddr;
 
-use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND};
+use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND, PLAIN};
 use baton_host::{now, rare, timeout_at};
 use baton_model::LifeId;
 use baton_pgwire::encode::{self, Authentication};
 use baton_pgwire::{Connection, NoSession, Startup};
-use baton_sql::CancelKey;
+use baton_sql::{CancelKey, is_for_replication};
 use baton_values::{SqlError, SqlState, sql_error};
 use bytes::Bytes;
 
@@ -23,6 +23,12 @@ use crate::session::{Event, Session};
 
 /// SCRAM asks two.
 const MOST_QUESTIONS: usize = 2;
+
+/// What a log-in has led to.
+pub enum Admitted {
+    Session(Box<LoggedIn>),
+    Plain(Link),
+}
 
 pub struct LoggedIn {
     pub session: Session,
@@ -60,18 +66,23 @@ pub async fn relay(
     client: &mut Connection,
     address: SocketAddr,
     mut startup: Startup,
-) -> Result<(LoggedIn, Place), NoSession> {
+) -> Result<(Admitted, Place), NoSession> {
     startup.negotiate(client);
     startup.vouch_for_tls();
+    if is_for_replication(&startup.parameters) {
+        startup.parameters.push((PLAIN.to_owned(), "on".to_owned()));
+    }
     let mut login = Login { shared, client, address, startup, voucher: None, answered: Vec::new() };
     let deadline = now() + shared.hold_time;
     let mut refusal =
         sql_error!(CANNOT_CONNECT_NOW, "the proxy has found no node that takes sessions");
     while let Ok(mut place) = timeout_at(deadline, shared.nodes.place(None)).await {
         match login.try_node(&place.node).await {
-            Ok(logged_in) => {
-                shared.nodes.correct(&mut place, logged_in.life, &this_task().await);
-                return Ok((logged_in, place));
+            Ok(admitted) => {
+                if let Admitted::Session(logged_in) = &admitted {
+                    shared.nodes.correct(&mut place, logged_in.life, &this_task().await);
+                }
+                return Ok((admitted, place));
             }
             Err(Failure::Final(no_session)) => return Err(no_session),
             Err(Failure::OfNode(error)) => {
@@ -87,7 +98,7 @@ pub async fn relay(
 }
 
 impl Login<'_> {
-    async fn try_node(&mut self, node: &Node) -> Result<LoggedIn, Failure> {
+    async fn try_node(&mut self, node: &Node) -> Result<Admitted, Failure> {
         let shared = self.shared;
         let trust = shared.trust.showing(shared.reception.tls());
         let mut link = shared.unless_lost(node, Link::dial(&node.address, &trust)).await?;
@@ -119,9 +130,14 @@ impl Login<'_> {
                 }
                 b'R' if is(Authentication::Ok) => {
                     encode::plain(&mut last_words, kind, &body);
-                    let logged_in = shared.unless_lost(node, await_seat(shared, link)).await?;
+                    let admitted = match is_for_replication(&self.startup.parameters) {
+                        true => Admitted::Plain(link),
+                        false => Admitted::Session(
+                            shared.unless_lost(node, await_seat(shared, link)).await?.into(),
+                        ),
+                    };
                     self.client.output.extend(last_words);
-                    return Ok(logged_in);
+                    return Ok(admitted);
                 }
                 b'R' if asked < MOST_QUESTIONS => {
                     link.send(self.answer(asked, body).await?).await?;

@@ -20,9 +20,10 @@ use futures::future::{Fuse, FusedFuture};
 
 use crate::Shared;
 use crate::cancel::{self, Listing};
-use crate::login::{self, LoggedIn};
+use crate::login::{self, Admitted, LoggedIn};
 use crate::nodes::Place;
 use crate::pipe::Pipe;
+use crate::plain;
 use crate::resets::{self, Next};
 use crate::session::{Ending, Event, Session};
 use crate::spares::{self, Opened};
@@ -108,7 +109,10 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
     // Boxed, as are the other rare steps, so that an idle session doesn't keep their memory.
     let arrived = Box::pin(shared.reception.run(&socket, &mut pass, log_in)).await;
     let Some((client, ((logged_in, place), visit))) = arrived else { return };
-    let LoggedIn { mut session, link, key, keepalive, .. } = logged_in;
+    let LoggedIn { mut session, link, key, keepalive, .. } = match logged_in {
+        Admitted::Session(logged_in) => *logged_in,
+        Admitted::Plain(link) => return Box::pin(plain::relay(&shared, client, link, place)).await,
+    };
     // It is asked for now, so that it also holds if this process is killed during a commit.
     socket.reset_on_close(!planted!("proxy-dies-in-good-order"));
     keepalive.into_iter().for_each(|keepalive| socket.set_keepalive(keepalive));

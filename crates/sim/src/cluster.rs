@@ -312,6 +312,9 @@ impl Cluster {
         if self.scenario.has_listeners {
             clients.extend((0..4).map(|_| baton_host::spawn_task(sql::listener(self.clone()))));
         }
+        if self.scenario.has_subscribers {
+            clients.extend((0..2).map(|_| baton_host::spawn_task(sql::subscriber(self.clone()))));
+        }
         if self.scenario.has_partitions {
             clients
                 .extend((0..3).map(|_| baton_host::spawn_task(sql::carry_parcels(self.clone()))));

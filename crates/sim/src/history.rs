@@ -163,6 +163,8 @@ pub struct History {
     pub serials: Vec<Serial>,
     /// The writes that each listening session was told of, in order.
     pub heard: Vec<Vec<Register>>,
+    /// The same for each consumer of the change feed.
+    pub streamed: Vec<Vec<Register>>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
     /// Those whose victims could hear no other node from their first moment, and ran transactions.

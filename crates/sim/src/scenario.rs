@@ -67,6 +67,8 @@ pub enum Workload {
     Clocks,
     /// A steady load makes the proxies gather their sessions, or take them from a slow node, before the faults.
     Placement,
+    /// Consumers keep copies of the tables from the change feed, beside a workload that the seed draws.
+    Published,
 }
 
 /// The block servers that a database starts with.
@@ -120,6 +122,7 @@ pub struct Scenario {
     pub has_transfers: bool,
     pub has_reservable: bool,
     pub has_listeners: bool,
+    pub has_subscribers: bool,
     pub has_lodgers: bool,
     pub sets_clocks: bool,
     pub shifts_sessions: bool,
@@ -200,6 +203,7 @@ impl Scenario {
             has_transfers: false,
             has_reservable: false,
             has_listeners: false,
+            has_subscribers: false,
             has_lodgers: false,
             sets_clocks: false,
             shifts_sessions: false,
@@ -249,6 +253,7 @@ impl Scenario {
             has_transfers: false,
             has_reservable: false,
             has_listeners: false,
+            has_subscribers: false,
             has_lodgers: false,
             sets_clocks: false,
             shifts_sessions: false,
@@ -301,6 +306,16 @@ impl Scenario {
             Workload::Functions => Self { has_code: true, ..self },
             Workload::Notifications => {
                 Self { has_listeners: true, ..self.with_proxy_and_no_disaster() }
+            }
+            Workload::Published => {
+                use Workload::*;
+                let others =
+                    [Usual, Reservable, Functions, Partitions, Additions, Impatient, Notifications];
+                let other = others[self.host.seed as usize % others.len()];
+                Self {
+                    has_subscribers: true,
+                    ..self.with_workload(other).with_proxy_and_no_disaster()
+                }
             }
             Workload::Clocks => Self { sets_clocks: true, ..self.with_proxy_and_no_disaster() },
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },

@@ -145,6 +145,29 @@ fn a_listener_that_is_told_wrongly_is_noticed() {
 }
 
 #[test]
+fn consumers_of_the_feed_get_every_commit_once_and_in_order() {
+    all_pass(Stack::Sql, Workload::Published, 7);
+}
+
+#[test]
+fn a_stream_that_is_wrong_is_noticed() {
+    for bug in [
+        "feed-sealed-in-order-of-ids",
+        "feed-note-outlasts-a-savepoint",
+        "feed-rule-6-position-is-stale",
+        "feed-rule-7-snapshot-is-later",
+    ] {
+        let caught = (0..40).find(|&seed| {
+            let (workload, bug) = (Workload::Published, Some(bug.to_owned()));
+            let sweep = Sweep { workload, bug, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+            sweep.run(|_, _, _| {}).failures.values().any(|it| it.checker == Checker::Feed)
+        });
+        println!("{bug}: seed {caught:?}");
+        assert!(caught.is_some(), "{bug} went unnoticed");
+    }
+}
+
+#[test]
 fn times_keep_their_order_while_clocks_jump() {
     all_pass(Stack::Sql, Workload::Clocks, 8);
 }

@@ -115,6 +115,8 @@ pub enum Reply<'a> {
         columns: usize,
     },
     CopyData(&'a [u8]),
+    /// A stream begins, whose consumer sends data too.
+    CopyBoth,
     CopyDone,
     ParameterStatus {
         name: &'a str,

@@ -17,6 +17,7 @@ mod engine;
 mod environment;
 mod huge;
 mod password;
+mod replication;
 mod requests;
 mod runner;
 mod session;
@@ -34,8 +35,11 @@ pub use client::{
 };
 pub use drain::Drain;
 pub use engine::{Attached, Config, Credentials, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
+pub use replication::SlotLag;
 pub use requests::Requests;
-pub use session::{Identity, Reminders, Resumption, Session, is_reset_text, kept_text};
+pub use session::{
+    Identity, Reminders, Resumption, Session, is_for_replication, is_reset_text, kept_text,
+};
 pub use system::{Recovery, rows_as_json};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].

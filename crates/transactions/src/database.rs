@@ -15,6 +15,7 @@ use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::commit::{outcomes, past};
 use crate::errands::Errands;
+use crate::feed::Duties;
 use crate::locks::blankets::Blankets;
 use crate::locks::groups::Groups;
 use crate::locks::line::Lines;
@@ -96,6 +97,8 @@ pub struct Config {
     pub receipt_time: Duration,
     /// How long notifications are kept at least, for listeners that move to another node.
     pub notification_time: Duration,
+    /// The memory for the notes that the change feed seals at once.
+    pub round_bytes: usize,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
     /// A contended leaf takes additions while its rows are locked no more than this many times a second.
@@ -129,6 +132,7 @@ impl Default for Config {
             vacuum_delay: Duration::from_secs(120),
             receipt_time: Duration::from_secs(600),
             notification_time: Duration::from_secs(60),
+            round_bytes: 32 << 20,
             contended_rate: 10.0,
             locks_beside_additions: 1.0,
             queue_for_posts: 1.0,
@@ -154,6 +158,7 @@ impl Config {
             range_for_own_leaves: 4,
             draws_before_loan: 2,
             keys_before_portions: 2,
+            round_bytes: 8 << 10,
             vacuum_delay: Duration::from_millis(500),
             locks_beside_additions: f32::INFINITY,
             queue_for_posts: 0.001,
@@ -175,6 +180,7 @@ pub struct NodeState {
     pub contests: AtomicU64,
     pub counters: Statistics<Counter>,
     pub errands: Errands,
+    pub(crate) feed: Duties,
     pub folders: Folders,
     pub groups: Groups,
     pub history: History,
@@ -223,6 +229,7 @@ impl NodeState {
         self.drop_the_dead_from_lines(view);
         self.sequences.ordered.adopt(view);
         self.notifications.view_changed();
+        self.feed.look_again();
         if let Some(forest) = self.forest.get() {
             forest.view_changed(view);
         }
@@ -283,6 +290,7 @@ impl Database {
             contests: AtomicU64::new(0),
             counters: Statistics::default(),
             errands: Errands::default(),
+            feed: Duties::default(),
             folders: Folders::default(),
             groups: Groups::default(),
             history: History::default(),
@@ -321,6 +329,7 @@ impl Database {
     /// Opens the trees, formatting a new database, and starts the background tasks.
     pub async fn open(&self) -> Result<()> {
         let node = &self.0;
+        node.hold_horizon_for_feed();
         node.keep_running(async |node| node.advance_horizon().await);
         let opening = Forest::open(node.cache.clone(), node.id, node.life.member().slot);
         let forest = node.life.until_ended(opening).await??;
@@ -343,6 +352,9 @@ impl Database {
         node.keep_running(async |node| node.announce_notifications().await);
         node.keep_running(async |node| node.feed_listeners().await);
         node.keep_running(async |node| node.keep_trimming_notifications().await);
+        node.keep_running(async |node| node.follow_feed().await);
+        node.keep_running(async |node| node.announce_notes().await);
+        node.keep_running(async |node| node.keep_sealing().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.
         node.life.until_ended(node.pipeline.snapshot()).await??;
         Ok(())
@@ -360,6 +372,10 @@ impl Database {
     /// The one tree that always exists, for the catalog.
     pub fn root_tree(&self) -> Tree {
         system::ROOT
+    }
+
+    pub fn level(&self) -> baton_model::Level {
+        self.0.life.view().level
     }
 
     pub fn connect(&self) -> Connection {

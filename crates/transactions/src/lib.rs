@@ -13,6 +13,7 @@
 //! - `errands`: transactions that run on another node, where their hot leaf is.
 //! - `posts`: single changes that are made there, for a transaction that stays where it is.
 //! - `notifications`: messages that listeners on any node get in the order of their commits.
+//! - `feed`: one stream of what transactions have recorded, in the same order.
 
 mod commit;
 mod connection;
@@ -21,6 +22,7 @@ mod early;
 mod endings;
 mod errands;
 mod error;
+pub mod feed;
 mod gather;
 mod leaves;
 mod locks;

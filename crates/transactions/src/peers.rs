@@ -99,6 +99,10 @@ pub enum Message {
     EndingOfDeletes(Ending),
     /// Answer when you have lifted your blanket over this tree. From level 3.
     LiftBlanket(u64, Tree),
+    /// A transaction with a note for the change feed has committed here. From level 3, as is the next.
+    Noted,
+    /// The change feed's head may have changed.
+    Sealed,
 }
 
 /// The questions that await their answers.
@@ -250,6 +254,8 @@ impl NodeState {
                 }
             }
             Ok(Message::Notified) => self.notifications.feed.wake(),
+            Ok(Message::Noted) => self.feed.ask_for_round(),
+            Ok(Message::Sealed) => self.feed.look_again(),
             Ok(Message::Cancel(number)) => self.cancel_errand(number),
             Ok(Message::Samples(samples)) => self.errands.routing.receive(from, samples),
             Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),

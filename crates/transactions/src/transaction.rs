@@ -13,6 +13,7 @@ use crate::commit::debts::Event;
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
+use crate::feed::{Draft, Extent};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::marks::Marks;
 use crate::notifications::Unfinished;
@@ -64,6 +65,7 @@ pub struct State {
     pub posts: RefCell<Posts>,
     pub outlook: RefCell<Outlook>,
     pub(crate) notifying: RefCell<Option<Unfinished>>,
+    pub(crate) note: RefCell<Option<Box<Draft>>>,
     logged: Tally,
     /// It has passed the wait that new writers have on a full disk.
     has_begun_writing: Cell<bool>,
@@ -87,6 +89,7 @@ pub struct Savepoint {
     step: Step,
     /// Weak table locks and held advisory locks with a higher number were taken after it.
     serial: u64,
+    noted: Extent,
 }
 
 impl Drop for Savepoint {
@@ -171,6 +174,7 @@ impl Transaction {
             posts: RefCell::default(),
             outlook: RefCell::default(),
             notifying: RefCell::new(None),
+            note: RefCell::new(None),
             logged: Tally::default(),
             has_begun_writing: Cell::new(false),
             reads: RefCell::default(),
@@ -421,7 +425,7 @@ impl Transaction {
     pub fn savepoint(&self) -> Savepoint {
         let (step, serial) =
             (self.0.boundaries.borrow_mut().open(), self.connection().next_serial());
-        Savepoint { transaction: self.clone(), step, serial }
+        Savepoint { transaction: self.clone(), step, serial, noted: self.extent_of_note() }
     }
 
     /// Removes the writes and locks made since the savepoint, by logged changes (rule 22). The
@@ -442,6 +446,7 @@ impl Transaction {
             return Ok(());
         };
         let unfinished = Unfinished(&self.0);
+        Box::pin(self.connection().shielded(self.cut_note(savepoint.noted))).await?;
         // What failed the statement must not fail its rollback.
         if !baton_host::planted!("rule-22-savepoint-keeps-intents") {
             Box::pin(self.recall_posts_since(step)).await?;
@@ -546,6 +551,10 @@ impl Transaction {
                 .await?
                 .map_err(Error::from)?;
         }
+        let has_note = self.0.note.borrow().is_some();
+        if has_note {
+            Box::pin(self.finish_note()).await?;
+        }
         self.settle_posts(None, None).await?;
         if self.0.posts.borrow().are_any_under_way()
             && !baton_host::planted!("rule-24-commit-before-a-posts-answer")
@@ -569,6 +578,7 @@ impl Transaction {
             ..self.0.writes.take()
         };
         let (at, writes) = node.pipeline.commit(writer.clone(), writes).await?;
+        has_note.then(|| node.feed.note_commit());
         // It has committed, whatever becomes of its stamps.
         let _ = node.life.until_ended(writes.stamp(node, at)).await;
         connection.note(Event::Commit);

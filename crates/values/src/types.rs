@@ -153,6 +153,8 @@ types! {
     AnyElement: 2283, 0, "anyelement", "anyelement", 4, Pseudo;
     AnyNonArray: 2776, 0, "anynonarray", "anynonarray", 4, Pseudo;
     Uuid: 2950, 2951, "uuid", "uuid", 16, User;
+    /// Its values are [`Value::Xid8`](crate::Value::Xid8).
+    PgLsn: 3220, 3221, "pg_lsn", "pg_lsn", 8, User;
     AnyEnum: 3500, 0, "anyenum", "anyenum", 4, Pseudo;
     Jsonb: 3802, 3807, "jsonb", "jsonb", -1, User;
     /// The result of a function that only an event trigger can call.
@@ -218,12 +220,20 @@ impl Type {
     /// The name of the function that does `in`, `out`, `recv` or `send` for it.
     pub fn codec_name(self, verb: &str) -> String {
         use Category::{BitString, Composite, DateTime, Network, Pseudo};
-        use Type::{Array, Enum, Interval, Json, Jsonb, NodeTree, Numeric, Uuid};
+        use Type::{Array, Enum, Interval, Json, Jsonb, NodeTree, Numeric, PgLsn, Uuid};
         let is_separated =
             matches!(self.category(), DateTime | Pseudo | Composite | Network | BitString)
                 || matches!(
                     self,
-                    Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree
+                    Array(_)
+                        | Enum(_)
+                        | Interval
+                        | Numeric
+                        | Uuid
+                        | Json
+                        | Jsonb
+                        | NodeTree
+                        | PgLsn
                 );
         [self.name(), verb].join(if is_separated { "_" } else { "" })
     }

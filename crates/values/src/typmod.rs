@@ -19,7 +19,7 @@ const FULL_PRECISION: i32 = 0xFFFF;
 const MISSING: &str = "box,cid,circle,cstring,daterange,\
     anyrange,anymultirange,anycompatiblenonarray,anycompatiblerange,anycompatiblemultirange,\
     datemultirange,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
-    macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,\
+    macaddr,macaddr8,money,numrange,nummultirange,path,pg_snapshot,point,polygon,\
     regcollation,regconfig,regdictionary,regoper,regoperator,tid,timetz,\
     time with time zone,tsquery,tsrange,tsmultirange,tstzrange,tstzmultirange,tsvector,\
     txid_snapshot,xml";

@@ -10,6 +10,7 @@ mod part;
 mod partition;
 mod policy;
 mod privileges;
+mod publication;
 mod rights;
 mod role;
 mod routine;
@@ -38,6 +39,7 @@ pub use partition::{
 };
 pub use policy::{Policy, PolicyCommand, RowSecurity};
 pub use privileges::{Acl, AclItem, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
+pub use publication::{Actions, Audience, Publication, Publishing, ReplicaIdentity};
 pub use rights::Extent;
 pub use role::{Membership, Predefined, Role, SUPERUSER, ScramVerifier};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};

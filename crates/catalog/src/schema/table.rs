@@ -35,6 +35,7 @@ pub struct Table {
     pub security: RowSecurity,
     pub partitioning: Option<Partitioning>,
     pub partition_of: Option<PartitionOf>,
+    pub publishing: super::Publishing,
 }
 
 /// Something that a table asks of its writers. A shortcut lists those that it can serve, so a new one shuts it out.
@@ -49,6 +50,8 @@ pub enum Feature<'t> {
     Checks,
     Triggers,
     RowSecurity,
+    /// Its writers record each row that they write.
+    Published,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -260,6 +263,7 @@ impl Table {
             checks,
             triggers,
             security,
+            publishing,
             // These ask nothing of a write that its plan doesn't have.
             columns: _,
             header: _,
@@ -275,6 +279,7 @@ impl Table {
             checks.first().map(|_| Feature::Checks),
             triggers.first().map(|_| Feature::Triggers),
             security.policies.first().map(|_| Feature::RowSecurity),
+            publishing.audiences.first().map(|_| Feature::Published),
         ];
         let keys =
             indexes.iter().map(Feature::Index).chain(foreign_keys.iter().map(Feature::ForeignKey));

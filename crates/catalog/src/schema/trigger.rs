@@ -107,6 +107,7 @@ impl View {
             security: super::RowSecurity::default(),
             partitioning: None,
             partition_of: None,
+            publishing: super::Publishing::default(),
         }
     }
 }

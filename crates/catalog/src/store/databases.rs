@@ -14,7 +14,7 @@ use crate::{Database, Directory, FIRST_DATABASE, OrSqlError};
 
 const DATABASE_PREFIX: u8 = b'x';
 /// The first bytes of the keys that are about the whole cluster.
-const SHARED: &[u8] = b"ijklmstuvxy";
+const SHARED: &[u8] = b"ijklmstuvxyz";
 
 impl Store {
     pub(super) fn placed<'k>(&self, key: &'k [u8]) -> Cow<'k, [u8]> {

@@ -159,5 +159,6 @@ never_by_position!(
     super::statistics::StoredSurvey,
     StoredRoleChanges,
     StoredRoutine,
-    StoredOverloads
+    StoredOverloads,
+    super::publications::StoredPublications
 );

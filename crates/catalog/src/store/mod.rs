@@ -13,6 +13,7 @@
 //! | `mc`, level | nothing: stored values have been checked for the results that changed up to that level |
 //! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
+//! | `q` | every [`crate::Publication`] |
 //! | `s` | the directory's default settings |
 //! | `sd` | the key from which salts are made up for users who don't exist |
 //! | `t`, session | its [`Temporary`] schema |
@@ -21,6 +22,8 @@
 //! | `w`, transaction ID | its postponed changes of the directory, which it deletes before it commits |
 //! | `x`, database's OID, key | another database's record: see `databases` |
 //! | `y`, OID | nothing: a temporary schema has the run of OIDs that starts there |
+//! | `z` | the change feed's tree, in that crate's own form |
+//! | `zc`, `zm` | the two lists of a [`crate::Capture`] |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -32,6 +35,7 @@ mod databases;
 mod directory;
 mod legacy;
 mod listing;
+mod publications;
 mod relations;
 mod routines;
 mod statistics;
@@ -64,6 +68,9 @@ pub(crate) const DUE_PREFIX: u8 = b'g';
 pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
 const CODE_CHECKED_KEY: &[u8] = b"mc";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
+pub(crate) const PUBLICATIONS_KEY: &[u8] = b"q";
+pub(crate) const CAPTURED_KEY: &[u8] = b"zc";
+pub(crate) const MARKED_KEY: &[u8] = b"zm";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const DECOY_KEY: &[u8] = b"sd";
 pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
@@ -101,6 +108,7 @@ records! {
     Postponed => directory::StoredPostponed,
     Temporary => directory::StoredTemporary,
     Vec<RoleChange> => directory::StoredRoleChanges,
+    Vec<crate::Publication> => publications::StoredPublications,
     Relation => relations::StoredRelation,
     Routine => routines::StoredRoutine,
     Vec<Oid> => routines::StoredOverloads,

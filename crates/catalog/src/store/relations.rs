@@ -98,6 +98,7 @@ message! {
         #[prost(message, required, tag = 12)] security: StoredRowSecurity,
         #[prost(message, optional, tag = 13)] partitioning: Option<StoredPartitioning>,
         #[prost(message, optional, tag = 14)] partition_of: Option<StoredPartitionOf>,
+        #[prost(message, optional, tag = 15)] publishing: Option<super::publications::StoredPublishing>,
     }
     StoredPartitioning for Partitioning {
         #[prost(uint32, tag = 1)] strategy: u32,

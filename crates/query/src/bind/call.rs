@@ -5,7 +5,7 @@ use baton_syntax::Name;
 use baton_syntax::ast::{self, Call, CallForm};
 use baton_values::{
     Cast, CastContext, Function, FunctionKind, Result, SetFunction, SqlError, SqlState, Text, Type,
-    function_kind, parse_type, resolve_overload, sql_error,
+    Value, function_kind, parse_type, resolve_overload, sql_error,
 };
 
 use super::coerce::types_of;
@@ -33,7 +33,25 @@ fn require_row(function: &str, ty: Type) -> Result<()> {
 }
 
 /// The session's functions that return sets. It gives each as an array.
-const SESSION_SETS: [&str; 1] = ["pg_listening_channels"];
+const SESSION_SETS: [&str; 2] = ["pg_listening_channels", "pg_get_publication_tables"];
+
+/// The columns of the session's functions that return rows.
+pub(super) fn session_shape(function: &str) -> Option<Shape> {
+    let columns: &[(&str, Type)] = match function {
+        "pg_create_logical_replication_slot" => &[("slot_name", Type::Name), ("lsn", Type::PgLsn)],
+        "pg_replication_slot_advance" => &[("slot_name", Type::Name), ("end_lsn", Type::PgLsn)],
+        "pg_get_publication_tables" => {
+            &[("relid", Type::Oid), ("attrs", Type::Int2Vector), ("qual", Type::NodeTree)]
+        }
+        _ => return None,
+    };
+    Some(columns.iter().map(|(name, ty)| (Text::from(*name), *ty)).collect())
+}
+
+/// A result of such a function.
+pub fn session_row(function: &str, fields: Vec<Value>) -> Value {
+    Value::record(session_shape(function).expect("it returns rows"), fields)
+}
 
 pub(super) fn returns_set(name: &str) -> bool {
     function_kind(name) == Some(FunctionKind::Set) || SESSION_SETS.contains(&name)
@@ -261,7 +279,10 @@ impl Binder<'_, '_> {
                 Ok(chosen) => {
                     let args = self.coerce_each(args, &chosen.arg_types)?;
                     let op = Op::Session(functions[chosen.index]);
-                    return Ok(Expr::apply(op, args, chosen.result));
+                    let shape = session_shape(name).filter(|_| chosen.result == Type::Record);
+                    let typmod =
+                        shape.map_or(baton_values::NO_TYPMOD, |it| self.shape_typmod(&it, &[]));
+                    return Ok(Expr::apply(op, args, chosen.result).with_typmod(typmod));
                 }
                 Err(error) if error.state != SqlState::UNDEFINED_FUNCTION => return Err(error),
                 Err(error) if function_kind(name).is_none() => return Err(error),
@@ -314,7 +335,9 @@ impl Binder<'_, '_> {
     pub(super) fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<(SetCall, Expr)> {
         if SESSION_SETS.contains(&name) {
             let array = self.scalar(name, args)?;
-            return self.set_call("unnest", vec![array]);
+            let (call, mut row) = self.set_call("unnest", vec![array])?;
+            row.typmod = session_shape(name).map_or(row.typmod, |it| self.shape_typmod(&it, &[]));
+            return Ok((call, row));
         }
         let function =
             SetFunction::resolve(name, &types_of(&args))?.with_ctype(|| self.ctype(&args));

@@ -4,7 +4,7 @@ use baton_syntax::Name;
 use baton_syntax::ast::{self, CallForm};
 use baton_values::{Comparison, Result, Text, Type, sql_error};
 
-use super::call::function_name;
+use super::call::{function_name, session_shape};
 use super::json::record_source;
 use super::routine::Callee;
 use super::scope::{Item, Source};
@@ -137,7 +137,11 @@ impl Binder<'_, '_> {
         }
         if !super::call::returns_set(function) {
             let value = self.scalar(function, args)?;
-            return self.one_row(value, own_name, ordinality);
+            let mut rows = self.one_row(value, own_name, ordinality)?;
+            if let Some(row) = rows.whole.take_if(|_| session_shape(function).is_some()) {
+                rows.columns = self.fields(&row)?;
+            }
+            return Ok(rows);
         }
         // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
         let is_zip = function == "unnest" && args.len() > 1;
@@ -150,6 +154,7 @@ impl Binder<'_, '_> {
         let mut columns = Vec::new();
         for row in &rows {
             columns.extend(match named {
+                [] if session_shape(function).is_some() => self.fields(row)?,
                 [] => self.columns_of(row, if is_zip { function } else { own_name })?,
                 [(name, _)] => vec![plain(name, row.clone())],
                 _ => self.fields(row)?,

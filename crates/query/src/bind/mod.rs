@@ -40,6 +40,7 @@ pub(crate) mod variables;
 mod window;
 mod with;
 
+pub use call::session_row;
 use std::collections::BTreeMap;
 
 use baton_catalog::{Declared, Relation};

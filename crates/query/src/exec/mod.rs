@@ -9,6 +9,7 @@ mod addition;
 mod aggregate;
 mod auto_index;
 mod call;
+pub(crate) mod capture;
 mod change;
 mod combine;
 mod computed;

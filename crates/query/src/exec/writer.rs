@@ -322,6 +322,9 @@ impl<'a> Writer<'a> {
         let Table { foreign_keys, referenced_by, partition_of, .. } = self.table;
         self.cx.run.env.count_usage(self.table.oid, crate::Usage::of_write(written));
         let Written::Version(old, new) = written else { return Ok(()) };
+        if !self.table.publishing.audiences.is_empty() {
+            Box::pin(super::capture::capture_row(self.cx.run.env, self.table, old, new)).await?;
+        }
         if let (Some(new), Some(_)) = (new, partition_of)
             && let Some(default) = self.cx.former_default(self.table).await?
         {

@@ -2,6 +2,7 @@
 
 mod availability;
 mod data;
+mod feed;
 pub(crate) mod losses;
 mod notifications;
 mod order;
@@ -42,6 +43,8 @@ pub enum Checker {
     Continuity,
     /// A listener hears of every commit once, whole and in the same order as the others.
     Notifications,
+    /// A slot gives every commit after its snapshot once, whole and in order, and is never lost to a fault.
+    Feed,
     /// An archive restores to one moment, within a second before the time that was asked for.
     Restore,
     /// No message or record is written above the view's level.
@@ -97,6 +100,7 @@ pub fn check(history: &History) -> Verdict {
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;
     notifications::listeners_hear_whole_commits_in_one_order(history)?;
+    feed::consumers_get_whole_commits_in_order(history)?;
     restores::each_holds_one_moment(history)?;
     availability::survivors_keep_answering(history)?;
     availability::nobody_waits_long_in_a_calm(history)?;

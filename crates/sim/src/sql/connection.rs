@@ -221,6 +221,33 @@ impl Connection {
         }
     }
 
+    /// The next `CopyData` of a stream.
+    pub async fn next_data(&mut self) -> Result<bytes::Bytes, Failure> {
+        loop {
+            // The library doesn't know `CopyBothResponse`, which has eight bytes.
+            while self.input.len() < 8 && self.input.first().is_none_or(|kind| *kind == b'W') {
+                if self.stream.read_buf(&mut self.input).await? == 0 {
+                    return Err(Failure::Lost);
+                }
+            }
+            if self.input[0] == b'W' {
+                bytes::Buf::advance(&mut self.input, 8);
+                continue;
+            }
+            match self.next_message().await? {
+                Message::CopyData(data) => return Ok(data.into_bytes()),
+                Message::ErrorResponse(body) => return Err(Failure::refused(&body)),
+                _ => {}
+            }
+        }
+    }
+
+    pub async fn send_data(&mut self, data: &[u8]) -> io::Result<()> {
+        let mut output = BytesMut::new();
+        frontend::CopyData::new(data)?.write(&mut output);
+        self.stream.write_all(&output).await
+    }
+
     /// Sends the queries in one write, as one pipeline or one string. A pipeline gets another `Sync`
     /// before the query at `split`.
     pub async fn send(&mut self, queries: &[&Query], split: Option<usize>) -> io::Result<()> {

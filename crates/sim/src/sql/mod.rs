@@ -12,6 +12,7 @@ mod partitions;
 mod program;
 mod session;
 mod statement;
+mod subscribers;
 mod times;
 mod transfers;
 
@@ -44,6 +45,7 @@ pub(crate) use partitions::{carry_parcels, turn_months};
 pub use program::{Delivery, Program};
 pub use session::Session;
 pub use statement::Statement;
+pub(crate) use subscribers::subscriber;
 pub(crate) use times::{set_clocks, tell_times};
 
 /// Connects to `node`, or to any node or proxy, however long that takes.
@@ -102,6 +104,8 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
         code.chain(listeners::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_listeners));
     let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
     let code = code.chain(times::SCHEMA.iter().copied().filter(|_| cluster.scenario.sets_clocks));
+    let code = code
+        .chain(subscribers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_subscribers));
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
     let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
     let schema = match cluster.scenario.has_partitions {
@@ -252,7 +256,13 @@ pub async fn ask_for_outcomes(cluster: &Rc<Cluster>, is_chosen: impl Fn(&Attempt
 
 /// Of a copy of the database, and in order of key.
 pub async fn read_registers_at(address: SocketAddr) -> Vec<Register> {
-    let query = Query::new("SELECT key, version, writer FROM registers ORDER BY key");
+    let rows = ask_at(address, "SELECT key, version, writer FROM registers ORDER BY key").await;
+    rows.iter().map(|row| session::register(row)).collect()
+}
+
+/// Repeats a query on a copy of the database until it succeeds.
+pub async fn ask_at(address: SocketAddr, sql: &str) -> Vec<Vec<String>> {
+    let query = Query::new(sql);
     let read = async || {
         let mut connection = Connection::open(address, Protocol::Simple, None).await.ok()?;
         let mut replies = Replies::default();
@@ -262,7 +272,7 @@ pub async fn read_registers_at(address: SocketAddr) -> Vec<Register> {
     };
     loop {
         match read().await {
-            Some((rows, _)) => return rows.iter().map(|row| session::register(row)).collect(),
+            Some((rows, _)) => return rows,
             None => sleep(millis(1..50)).await,
         }
     }

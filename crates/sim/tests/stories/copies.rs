@@ -112,3 +112,26 @@ fn the_nodes_that_a_copys_view_names_do_not_obey_its_operator() {
     tell_once(mirrored(0), story);
     expose("nodes-obey-a-copys-operator", Stack::Sql, 3, story);
 }
+
+/// Its consumer may have seen commits that the backup lacks.
+#[test]
+fn a_restore_loses_every_slot_and_uses_no_position_again() {
+    let story = async |stage: &Stage| {
+        let original = stage.sql_address(0);
+        let make = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+        baton_sim::sql::ask_at(original, "CREATE PUBLICATION p FOR ALL TABLES").await;
+        baton_sim::sql::ask_at(original, make).await;
+        let copy = stage.start_restored_backup().await.expect("the backup succeeds");
+        let [restored, ..] = [0, 1, 2].map(|node| copy.start_node(node));
+        let look = "SELECT pg_current_wal_lsn() > '1000/0'; SELECT wal_status, pg_current_wal_lsn() > '1000/0' FROM pg_replication_slots";
+        assert_eq!(
+            baton_sim::sql::ask_at(restored, look).await,
+            [["lost", "t"]],
+            "the slot is kept"
+        );
+        assert_eq!(baton_sim::sql::ask_at(original, look).await, [["reserved", "f"]]);
+    };
+    tell(Stack::Sql, 3, story);
+    let violation = expose("feed-rule-2-restore-unnoticed", Stack::Sql, 3, story);
+    assert!(violation.detail.contains("the slot is kept"), "{violation}");
+}

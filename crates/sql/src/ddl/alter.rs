@@ -228,6 +228,9 @@ impl Draft<'_> {
                 self.table.security.is_forced = *is_on;
                 Ok(())
             }
+            TableChange::ReplicaIdentity(identity, index) => {
+                self.set_identity(*identity, index.as_deref())
+            }
             TableChange::Tune => Ok(()),
         }
     }

@@ -53,6 +53,7 @@ pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
                 .await
         }
         Code::EventTrigger(command) => Box::pin(super::events::define::run(env, command)).await,
+        Code::Publication(command) => Box::pin(super::publication::run(env, command)).await,
         Code::Policy(statement) => Box::pin(super::policy::run(env, statement)).await,
         Code::Extension(command) => Box::pin(extension::run(env, command)).await,
     }

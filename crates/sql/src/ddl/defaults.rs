@@ -31,6 +31,9 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     let role =
         resolve::locked(env, find, async |_| resolve::lock_directory_if_superuser(env).await)
             .await?;
+    if let (Some(_), Some(name)) = (role, &change.name) {
+        crate::replication::refuse_narrow_bound(name)?;
+    }
     let scope = DefaultScope { role, database };
     let setting = change.name.as_ref().map(|name| check(env, name, &change.values)).transpose()?;
     let directory = env.access.directory();

@@ -25,6 +25,7 @@ mod naming;
 mod owned;
 mod partition;
 mod policy;
+mod publication;
 mod refill;
 mod rename;
 mod reservable;

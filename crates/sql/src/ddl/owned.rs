@@ -34,6 +34,7 @@ pub(super) async fn run(env: &Env, names: &[String], disposal: &Disposal) -> Res
             names[at]
         ));
     }
+    Box::pin(super::publication::dispose(env, &roles, heir)).await?;
     let owners = Owners { env, roles: roles.into_iter().collect() };
     match (heir, disposal) {
         (Some(heir), _) => owners.reassign(heir).await,

@@ -280,6 +280,7 @@ async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
         || directory.enums.iter().any(|found| found.owner == role)
         || directory.extensions.iter().any(|extension| extension.owner == role)
         || directory.event_triggers.iter().any(|trigger| trigger.owner == role)
+        || access.publications().await?.iter().any(|publication| publication.owner == role)
         || directory.domains.iter().any(|domain| domain.owner == role || domain.refers_to(role))
         || listed.relations.iter().flat_map(|it| it.policies()).any(|it| it.roles.contains(&role))
         || listed.relations.iter().any(|it| has(it.owner, &it.acl))

@@ -49,6 +49,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
         security: baton_catalog::RowSecurity::default(),
         partitioning: None,
         partition_of: None,
+        publishing: baton_catalog::Publishing::default(),
     };
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;
@@ -153,7 +154,9 @@ impl Draft<'_> {
         env.frames.note_relation(self.table.oid);
         let all: Vec<_> = (0..self.table.columns.len()).collect();
         let mut rows = plan.start(env, params, env.statement()).await?;
-        let mut loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
+        // Saving it may have published it.
+        let table = env.access.table(self.table.oid, TableLock::AccessShare).await?;
+        let mut loader = Loader::new(&**env, &table, &all, env.statement()).await?;
         let mut count = 0;
         while let Some(row) = rows.next().await? {
             loader.insert(0, row.to_vec()).await.map_err(|refused| refused.error)?;
@@ -229,5 +232,6 @@ pub(super) async fn truncate(
             }
         }
     }
+    baton_query::capture_truncation(&**env, &tables, cascade, restart).await?;
     fire(baton_catalog::Timing::After).await
 }

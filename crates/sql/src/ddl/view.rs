@@ -21,6 +21,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         return Err(SqlError::unsupported("a view that locks or changes rows"));
     }
     let columns = result_columns(&plan, &create.columns)?;
+    columns.iter().try_for_each(|column| super::column::require_level(env, column))?;
     let view = View {
         header: header(env, create, &plan, &columns).await?,
         query: stored::query(env, &create.text).await?,

@@ -413,6 +413,7 @@ impl Attached {
             life.spawn_on(worker, || receive_errands(engine, service));
         }
         life.spawn(service.clone().watch_for_orphans(engine.clone()));
+        life.spawn(service.clone().keep_up_feed());
         life.spawn(service.peers.clone().follow_views());
         let watched = service.clone();
         life.spawn_on(baton_host::workers() - 1, || crate::analyze::keep_fresh(watched));

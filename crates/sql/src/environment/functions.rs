@@ -255,7 +255,12 @@ impl Environment {
 
     /// Every function that a session computes.
     pub fn all_functions() -> impl Iterator<Item = &'static baton_query::SessionFunction> {
-        FUNCTIONS.iter().chain(super::sequences::FUNCTIONS).chain(crate::system::FUNCTIONS)
+        let others = [
+            super::sequences::FUNCTIONS,
+            crate::system::FUNCTIONS,
+            crate::replication::functions::FUNCTIONS,
+        ];
+        FUNCTIONS.iter().chain(others.into_iter().flatten())
     }
 
     pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {

@@ -38,6 +38,7 @@ pub(crate) use state::{Drawn, Local, SessionState};
 
 use crate::code::Frames;
 use crate::engine::{OpenDatabase, Service};
+use crate::replication;
 use crate::runner::Runner;
 use crate::settings::{Settings, Values};
 use crate::system::{self, Listing, Names};
@@ -57,6 +58,7 @@ pub(crate) struct Environment {
     pub revised: Cell<baton_model::Level>,
     shown_time: clock::ShownTime,
     pub notifications: Notifications,
+    pub replication: crate::replication::Replication,
     /// How many the transaction has, with those of blocks that have handlers.
     pub savepoints: Rc<Cell<usize>>,
     /// They hold the snapshots that the transaction has exported.
@@ -130,6 +132,7 @@ impl Environment {
         Rc::new_cyclic(|this| Self {
             notifications,
             savepoints: Rc::default(),
+            replication: Default::default(),
             exported: RefCell::default(),
             this: this.clone(),
             frames: Frames::default(),
@@ -250,7 +253,7 @@ impl Environment {
     }
 
     /// For what no rollback undoes.
-    fn require_first_run(&self, what: &str) -> Result<()> {
+    pub fn require_first_run(&self, what: &str) -> Result<()> {
         if self.local.rerun.get().is_some() {
             let why = "is not repeated, since a lost node may have seen to it";
             return Err(sql_error!(SERIALIZATION_FAILURE, "{what} {why}"));
@@ -333,6 +336,7 @@ impl Environment {
 
     /// Changes a setting. `None` restores its default.
     pub fn set(&self, name: &str, value: Option<&str>, scope: SettingScope) -> Result<()> {
+        replication::refuse_narrow_bound(name)?;
         if self.access.is_acting() {
             crate::settings::refuse_change_of_role(name)?;
         }
@@ -500,6 +504,9 @@ impl baton_query::Environment for Environment {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()
         } else if among(sequences::FUNCTIONS) {
             async move { self.call_sequence_function(function.name, &args).await }.boxed_local()
+        } else if among(replication::functions::FUNCTIONS) {
+            async move { replication::functions::call(self, function.name, &args).await }
+                .boxed_local()
         } else {
             async move { system::call(self, function.name, &args).await }.boxed_local()
         }

@@ -36,7 +36,14 @@ impl Environment {
             let message = format!("a transaction may export at most {MAX_EXPORTED} snapshots");
             return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
         }
-        let holder = self.statement();
+        self.export_snapshot_of(self.statement()).await
+    }
+
+    /// Lets others import a statement's snapshot, until the session's next end of a transaction.
+    pub async fn export_snapshot_of(
+        &self,
+        holder: baton_transactions::Statement,
+    ) -> Result<String> {
         let at = holder.snapshot().await.or_sql()?;
         self.exported.borrow_mut().push(holder);
         let exported = &mut self.local.handle.activity.lock().exported;

@@ -35,10 +35,6 @@ impl Session {
         };
         let database = given("database").unwrap_or(user);
         let database = directory.database_named(database).ok_or_else(|| no_database(database))?;
-        let is_off = |value: &str| ["false", "off", "no", "0"].contains(&&*value.to_lowercase());
-        if !given("replication").is_none_or(is_off) {
-            return Err(baton_values::SqlError::unsupported("a replication connection"));
-        }
         let mut settings = options(given("options").unwrap_or_default())?;
         let is_setting = |name: &str| {
             !matches!(name, "database" | "options" | "replication") && !name.starts_with("_pq_.")
@@ -59,7 +55,11 @@ impl Session {
         }
         env.session.settings.replace(settings);
         warnings.into_iter().for_each(|warning| env.notice(warning));
-        Ok(Self::direct(env))
+        let session = Self::direct(env);
+        if super::is_for_replication(parameters) {
+            session.take_commands(parameters)?;
+        }
+        Ok(session)
     }
 
     /// For one that has just logged in, or that has been resumed and so needed no method.

@@ -78,6 +78,9 @@ impl Conversation<'_> {
     pub(super) async fn open_string(&mut self, text: Bytes) -> Outcome<Batch> {
         let sql = self.read_text(&text)?;
         let Runner { env, block } = self.runner;
+        if env.replication.takes_commands.get() && Box::pin(self.replicate(sql)).await? {
+            return Ok(Batch::whole_string(Default::default(), text));
+        }
         env.session.statements.close(&mut self.link, b"");
         block.portals.remove_portal(b"");
         let mut batch = Batch::of_string(env, sql, text.clone())?;

@@ -38,6 +38,7 @@ pub(crate) enum Form {
     DateStyle,
     Encoding,
     FloatDigits,
+    Size,
 }
 
 const LEVELS: Form =
@@ -76,6 +77,7 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("check_function_bodies", "on", Form::Bool),
     reported("client_encoding", "UTF8", Form::Encoding),
     quiet("client_min_messages", "notice", Form::Choice(MESSAGE_LEVELS)),
+    quiet("data_directory_mode", "0700", Form::ReadOnly),
     reported("DateStyle", "ISO, MDY", Form::DateStyle),
     quiet("deadlock_timeout", "1s", Form::Milliseconds),
     quiet("default_table_access_method", "heap", Form::Fixed(&[])),
@@ -120,6 +122,9 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("max_index_keys", "32", Form::ReadOnly),
     quiet("max_parallel_workers_per_gather", "0", Form::Text),
     quiet("max_prepared_transactions", "0", Form::ReadOnly),
+    quiet("max_replication_slots", "256", Form::ReadOnly),
+    quiet(crate::replication::KEEP_SIZE, "64GB", Form::Size),
+    quiet("max_wal_senders", "256", Form::ReadOnly),
     quiet("password_encryption", "scram-sha-256", Form::Fixed(&[])),
     quiet(
         "plan_cache_mode",
@@ -157,6 +162,8 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("transaction_isolation", "read committed", LEVELS),
     quiet("transaction_read_only", "off", Form::Bool),
     quiet("transaction_timeout", "0", Form::Milliseconds),
+    quiet("wal_level", "logical", Form::ReadOnly),
+    quiet("wal_sender_timeout", "1min", Form::Milliseconds),
     quiet("work_mem", "4MB", Form::Text),
     quiet("xmloption", "content", Form::Choice(&["content", "document"])),
 ];
@@ -213,6 +220,9 @@ impl Known {
                     Some(0) => Ok(self.default.to_owned()),
                     number => number.map(|number| number.to_string()).ok_or_else(invalid),
                 }
+            }
+            Form::Size => {
+                crate::replication::parse_size(value).map(|_| value.to_owned()).ok_or_else(invalid)
             }
             Form::Text => Ok(value.to_owned()),
             Form::Names => read_name_list(value, ',').map(|_| value.to_owned()).ok_or_else(invalid),

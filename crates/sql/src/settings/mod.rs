@@ -27,6 +27,8 @@ use crate::audit::Audited;
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
 pub(crate) use routines::{is_role, refuse_change_of_role};
 
+use crate::replication::KEEP_SIZE;
+
 /// Bounds what a session can keep in settings of its own invention.
 pub(crate) const MAX_SETTINGS: usize = 1000;
 /// For the names and values of all of a session's settings.
@@ -47,6 +49,7 @@ pub(crate) struct Values {
     pub timeouts: Timeouts,
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
+    pub sender_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub transaction_timeout: Option<Duration>,
     pub keepalive: Keepalive,
@@ -129,6 +132,7 @@ impl Values {
             timeouts: Timeouts::default(),
             statement_timeout: None,
             idle_timeout: None,
+            sender_timeout: Some(Duration::from_secs(60)),
             idle_in_transaction_timeout: None,
             transaction_timeout: None,
             keepalive: known::KEEPALIVE,
@@ -218,6 +222,7 @@ impl Values {
             "deadlock_timeout" => {
                 self.timeouts.deadlock = limit().unwrap_or(Duration::from_millis(1))
             }
+            "wal_sender_timeout" => self.sender_timeout = limit(),
             "idle_session_timeout" => self.idle_timeout = limit(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit(),
             "transaction_timeout" => self.transaction_timeout = limit(),
@@ -307,6 +312,7 @@ impl Settings {
             Audited::SETTING,
             "plpgsql.variable_conflict",
             "session_replication_role",
+            KEEP_SIZE,
         ]
         .iter()
         .any(|it| it.eq_ignore_ascii_case(name))
@@ -331,6 +337,9 @@ impl Settings {
         }
         if is_role(name) && baton_catalog::Predefined::is_new(value) {
             level.allow(Level::THIRD, "a predefined role")?;
+        }
+        if [KEEP_SIZE, "wal_sender_timeout"].iter().any(|it| it.eq_ignore_ascii_case(name)) {
+            level.allow(Level::THIRD, "a setting of replication")?;
         }
         Ok(())
     }

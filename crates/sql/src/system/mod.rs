@@ -24,6 +24,7 @@ mod parts;
 mod pinned;
 mod policies;
 mod privileges;
+mod publications;
 mod recoveries;
 mod relations;
 mod routines;
@@ -166,6 +167,8 @@ async fn rows_in_parts<'a>(
         "baton_recoveries" => cluster::recoveries(env, out).await?,
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_stat_statements" => cluster::statements(env, out).await?,
+        "pg_replication_slots" => publications::slots(env, out).await?,
+        "pg_stat_replication" => publications::senders(env, out).await?,
         "pg_settings" => settings::settings(env, out)?,
         name => {
             let shown = env.shown_to(statement).await?;
@@ -232,6 +235,9 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_trigger" => source.triggers(out),
         "pg_policy" => source.policies(out).await?,
         "pg_policies" => source.policy_summaries(out).await?,
+        "pg_publication" => source.publications(out).await?,
+        "pg_publication_rel" => source.listed_tables(out).await?,
+        "pg_publication_tables" => source.published_tables(out).await?,
         "pg_event_trigger" => source.event_triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),
@@ -249,7 +255,10 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_db_role_setting" => source.default_settings(out),
         "pg_user" => source.users(out),
         "pg_auth_members" => source.memberships(out),
-        "pg_description" => source.descriptions(out),
+        "pg_description" => {
+            source.descriptions(out);
+            source.comments_on_publications(out).await?;
+        }
         "pg_init_privs" => source.initial_privileges(out),
         "pg_default_acl" => source.default_privileges(out).await?,
         "pg_database" => source.databases(out),

@@ -52,7 +52,7 @@ fn shows_details(table: &str, relation: &Relation) -> bool {
             "pg_constraint" | "key_column_usage" | "constraint_column_usage" | "check_constraints",
             Relation::Table(it),
         ) => it.constraints().next().is_some(),
-        ("pg_attrdef", Relation::Table(_))
+        ("pg_attrdef" | "pg_publication_tables", Relation::Table(_))
         | ("pg_views" | "views", Relation::View(_))
         | ("sequences", Relation::Sequence(_))
         | ("attributes", Relation::Composite(_)) => true,

@@ -8,6 +8,7 @@ use baton_values::{Oid, Result, Type};
 
 use super::directory::{HEAP, index_method};
 use super::listing::{Constraint, columns_of};
+use super::publications::identity_letter;
 use super::table::{Output, array, is_shared, is_view, row, set, vector};
 use super::{Source, types};
 
@@ -73,7 +74,13 @@ impl Source<'_> {
             set!(out, reltype = row_type(relation).unwrap_or(0));
             match relation {
                 Relation::Table(table) => {
-                    set!(out, relkind = "r", relam = HEAP, relfilenode = *oid, relreplident = "d");
+                    set!(
+                        out,
+                        relkind = "r",
+                        relam = HEAP,
+                        relfilenode = *oid,
+                        relreplident = identity_letter(table)
+                    );
                     set!(
                         out,
                         relchecks = table.checks.len(),
@@ -227,6 +234,7 @@ impl Source<'_> {
                 indnkeyatts = parts.len(),
                 indisunique = index.is_unique(),
                 indnullsnotdistinct = !index.nulls_distinct,
+                indisreplident = table.publishing.index == Some(index.oid),
                 indisprimary = index.kind == IndexKind::PrimaryKey,
                 indisvalid = index.state == IndexState::Ready && self.is_complete(table, index),
                 indisready = matches!(index.state, IndexState::Building | IndexState::Ready),

@@ -266,7 +266,7 @@ fn nor_can_a_transaction_become_writable_under_one() {
 #[test]
 fn a_client_may_say_that_it_does_not_replicate() {
     with_two(1, async |nodes, _, _| {
-        for (value, is_admitted) in [("false", true), ("0", true), ("database", false)] {
+        for (value, is_admitted) in [("false", true), ("0", true), ("true", false)] {
             let login = [("user", "baton"), ("replication", value)];
             assert_eq!(nodes[0].connect_with(&login).await.is_ok(), is_admitted, "{value}");
         }

@@ -208,7 +208,15 @@ impl Node {
         let connected = self.machine.call(async move {
             let session = engine.connect(&user, None, None, &parameters).await?;
             let ((keepalive, constraint, window), buffer) = (given, Vec::new());
-            let mut client = Pipe { incoming, outgoing, buffer, keepalive, constraint, window };
+            let mut client = Pipe {
+                incoming,
+                outgoing,
+                buffer,
+                is_streaming: false,
+                keepalive,
+                constraint,
+                window,
+            };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok::<_, baton_values::SqlError>(())
         });
@@ -234,6 +242,7 @@ struct Pipe {
     incoming: UnboundedReceiver<Vec<Request>>,
     outgoing: UnboundedSender<String>,
     buffer: Vec<String>,
+    is_streaming: bool,
     keepalive: Arc<Mutex<Option<Keepalive>>>,
     constraint: Arc<Mutex<Option<String>>>,
     window: Arc<Window>,
@@ -254,7 +263,13 @@ impl Client for Pipe {
         if let Reply::Error(error) = &reply {
             self.constraint.lock().clone_from(&error.constraint);
         }
-        self.buffer.push(spell(reply));
+        self.is_streaming |= matches!(reply, Reply::CopyBoth);
+        self.buffer.push(match reply {
+            Reply::CopyData(frame) if self.is_streaming => {
+                frame.iter().map(|&it| it as char).collect()
+            }
+            _ => spell(reply),
+        });
     }
 
     /// Each reply counts as 64 bytes.

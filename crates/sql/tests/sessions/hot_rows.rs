@@ -121,7 +121,8 @@ fn holders_that_keep_a_leaf_starve_no_writer_of_its_other_rows() {
 
 #[test]
 fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
-    baton_simhost::run(1, async {
+    // Others ask ahead for their leaves too. With that off, they show how long the fetches take in turn.
+    with_bug(Some("leaves-fetched-one-by-one"), async {
         const ENTER: &str = "INSERT INTO entry VALUES (1, 1, 1, 1, 1, 1, 1)";
         let cluster = Cluster::new();
         let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];

@@ -23,6 +23,7 @@ mod errands_agree;
 mod exported_snapshots;
 mod failed_commits;
 mod faults;
+mod feed;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;

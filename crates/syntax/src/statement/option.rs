@@ -33,7 +33,7 @@ pub struct ViewOptions {
     pub security_invoker: Option<bool>,
 }
 
-fn boolean_option(name: &str, text: &str) -> Result<bool> {
+pub(super) fn boolean_option(name: &str, text: &str) -> Result<bool> {
     let value = parse_text(&NoSession, Type::Bool, text).map_err(|_| {
         sql_error!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {text}")
     })?;

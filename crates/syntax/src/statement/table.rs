@@ -114,6 +114,8 @@ pub enum TableChange {
     SwitchTriggers(Triggers, Enabled),
     EnableRowSecurity(bool),
     ForceRowSecurity(bool),
+    /// With the name of its index, if it has one.
+    ReplicaIdentity(baton_catalog::ReplicaIdentity, Option<String>),
     /// A change of tuning that Baton doesn't have, and that changes no result.
     Tune,
 }
@@ -401,6 +403,18 @@ impl Parser<'_> {
         let enabling = [("ENABLE ROW LEVEL SECURITY", true), ("DISABLE ROW LEVEL SECURITY", false)];
         if let Some(is_on) = self.choose(&enabling) {
             return Ok(TableChange::EnableRowSecurity(is_on));
+        }
+        if self.take("REPLICA IDENTITY") {
+            use baton_catalog::ReplicaIdentity::{Default, Full, Index, Nothing};
+            let choices = [
+                ("DEFAULT", Default),
+                ("FULL", Full),
+                ("NOTHING", Nothing),
+                ("USING INDEX", Index),
+            ];
+            let identity = self.expect_one_of(&choices)?;
+            let index = (identity == Index).then(|| self.identifier()).transpose()?;
+            return Ok(TableChange::ReplicaIdentity(identity, index));
         }
         let forcing = [("FORCE ROW LEVEL SECURITY", true), ("NO FORCE ROW LEVEL SECURITY", false)];
         if let Some(is_on) = self.choose(&forcing) {

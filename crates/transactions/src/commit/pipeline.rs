@@ -59,6 +59,8 @@ struct State {
     queue: Queue<Waiters>,
     /// With the times at which they were taken.
     snapshots: Vec<(Instant, Weak<Snapshot>)>,
+    /// See [`Pipeline::pin_horizon`].
+    pinned: Option<Timestamp>,
     /// Each waits for a round to be answered, and a commit to be durable.
     replies: Vec<(Round, Ticket, oneshot::Sender<()>)>,
 }
@@ -138,13 +140,18 @@ impl Pipeline {
         self.state.lock().hold(at)
     }
 
+    /// Holds the horizon at a timestamp for however long, in place of the last that was given.
+    pub fn pin_horizon(&self, at: Option<Timestamp>) {
+        self.state.lock().pinned = at;
+    }
+
     /// The lowest timestamp that this node may still read at, and the highest that it has heard of.
     pub fn bounds(&self, max_age: Duration) -> (Timestamp, Timestamp) {
-        let State { queue, snapshots, .. } = &mut *self.state.lock();
+        let State { queue, snapshots, pinned, .. } = &mut *self.state.lock();
         let cutoff = baton_host::now() - max_age;
         snapshots.retain(|(taken, snapshot)| *taken >= cutoff && snapshot.strong_count() > 0);
         let held = snapshots.iter().filter_map(|(_, snapshot)| Some(snapshot.upgrade()?.0));
-        (held.fold(queue.floor().min(queue.latest), Ord::min), queue.latest)
+        (held.chain(*pinned).fold(queue.floor().min(queue.latest), Ord::min), queue.latest)
     }
 
     pub fn hear_of(&self, issued: Timestamp) {

@@ -109,7 +109,7 @@ fn read(cx: &dyn Context, ty: Type, bytes: &mut &[u8], room: usize) -> Result<Va
         Type::Int8 => take_i64(bytes)?.into(),
         Type::Oid | Type::Xid => (take_i32(bytes)? as u32).into(),
         _ if ty.is_oid_alias() => (take_i32(bytes)? as u32).into(),
-        Type::Xid8 => Value::Xid8(take_i64(bytes)? as u64),
+        Type::Xid8 | Type::PgLsn => Value::Xid8(take_i64(bytes)? as u64),
         Type::Float4 => f64::from(f32::from_be_bytes(take(bytes)?)).into(),
         Type::Float8 => f64::from_be_bytes(take(bytes)?).into(),
         Type::Numeric => Numeric::parse_binary(std::mem::take(bytes)).ok_or_else(malformed)?.into(),

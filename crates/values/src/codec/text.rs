@@ -110,6 +110,7 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Numeric => self::Numeric::parse(text)?.into(),
         Oid => number::parse_oid(ty, text)?.into(),
         Xid => (number::parse_transaction_id(ty, text)? as u32).into(),
+        PgLsn => crate::functions::positions::parse(text).ok_or_else(invalid)?,
         Xid8 => Value::Xid8(number::parse_transaction_id(ty, text)?),
         RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole => {
             parse_alias(cx, ty, text)?.into()
@@ -177,6 +178,9 @@ pub fn write_text(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) 
             out.extend(alias_name(cx, ty, *oid as Oid).unwrap_or_else(|| oid.to_string()).bytes());
         }
         Value::Int(number) => out.extend(itoa::Buffer::new().format(*number).as_bytes()),
+        Value::Xid8(position) if ty == Type::PgLsn => {
+            out.extend(crate::functions::positions::spell(*position).bytes());
+        }
         Value::Xid8(number) => out.extend(itoa::Buffer::new().format(*number).as_bytes()),
         Value::Text(text) | Value::Bpchar(text) => out.extend(text.as_bytes()),
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),

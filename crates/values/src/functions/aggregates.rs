@@ -233,6 +233,7 @@ fn extremes(r: &mut Registry) {
         Interval,
         Oid,
         Xid8,
+        Type::PgLsn,
         Type::Inet,
         AnyArray,
         AnyEnum,

@@ -17,7 +17,7 @@ const OPERATORS: [(&str, Comparison); 6] = [
 
 /// The types of a family share a kind of value, so they compare without a cast.
 const FAMILIES: [&[Type]; 3] = [&[Int2, Int4, Int8], &[Float4, Float8], &[Text, Name]];
-const ALONE: [Type; 21] = [
+const ALONE: [Type; 22] = [
     Bit,
     Varbit,
     Inet,
@@ -36,6 +36,7 @@ const ALONE: [Type; 21] = [
     Oid,
     OidVector,
     Xid8,
+    Type::PgLsn,
     AnyArray,
     AnyEnum,
     Record,

@@ -18,6 +18,7 @@ mod math;
 mod network;
 mod ordered;
 mod patterns;
+pub(crate) mod positions;
 mod printing;
 mod series;
 mod statistics;
@@ -46,6 +47,7 @@ pub fn register(registry: &mut Registry) {
     network::register(registry);
     ordered::register(registry);
     patterns::register(registry);
+    positions::register(registry);
     printing::register(registry);
     series::register(registry);
     statistics::register(registry);

@@ -161,6 +161,7 @@ fn is_repeated(parent: &Table, change: &TableChange, only: bool) -> Result<bool>
         TableChange::Tune
         | TableChange::EnableRowSecurity(_)
         | TableChange::ForceRowSecurity(_)
+        | TableChange::ReplicaIdentity(..)
         | TableChange::SwitchTriggers(..)
         | TableChange::ValidateConstraint(_)
         | TableChange::Column(_, AddIdentity(..) | SetIdentity(..) | DropIdentity { .. }) => {

@@ -4,6 +4,7 @@
 mod event_trigger;
 mod extension;
 mod policy;
+mod publication;
 mod routine;
 mod trigger;
 mod types;
@@ -15,6 +16,7 @@ pub use baton_values::Volatility;
 pub use event_trigger::{EventTriggerChange, EventTriggerCommand};
 pub use extension::{ExtensionChange, ExtensionCommand};
 pub use policy::{PolicyAction, PolicyClauses, PolicyStatement};
+pub use publication::{PublicationChange, PublicationCommand};
 pub use routine::{
     Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
 };
@@ -56,6 +58,7 @@ pub enum Code {
     Extension(ExtensionCommand),
     Policy(PolicyStatement),
     EventTrigger(EventTriggerCommand),
+    Publication(PublicationCommand),
     Comment(Object, Option<String>),
 }
 
@@ -91,6 +94,7 @@ impl Code {
             Code::DropDomains { .. } => ("DROP", "DOMAIN"),
             Code::Extension(command) => return command.tag().to_owned(),
             Code::EventTrigger(command) => return command.tag().to_owned(),
+            Code::Publication(command) => return command.tag().to_owned(),
             Code::Policy(statement) => return statement.action.tag().to_owned(),
             Code::Comment(..) => return "COMMENT".to_owned(),
         };
@@ -106,6 +110,9 @@ impl Parser<'_> {
         }
         if let Some(command) = self.event_trigger_command()? {
             return Ok(Some(Code::EventTrigger(command)));
+        }
+        if let Some(command) = self.publication_command()? {
+            return Ok(Some(Code::Publication(command)));
         }
         if let Some(statement) = self.policy_statement()? {
             return Ok(Some(Code::Policy(statement)));

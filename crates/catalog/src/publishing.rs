@@ -1,0 +1,117 @@
+//! Decides which tables' writers record their changes for the feed.
+//!
+//! A database is *captured* while it has a slot. Its tables' definitions then name their publications. Those
+//! change only under a lock that keeps writers out, so no transaction that has written without recording outlasts
+//! the change.
+//!
+//! One lock for each database keeps a new table from being overlooked. Whoever computes a table's audiences holds it
+//! weakly, and whoever changes what they follow from holds it strongly.
+
+use baton_transactions::{Sight, TableLock, Wait};
+use baton_values::{Oid, Result};
+
+use crate::store::{CAPTURED_KEY, MARKED_KEY, PUBLICATIONS_KEY};
+use crate::{Access, Audience, Publication, Relation, Table};
+
+/// That of `pg_publication`, which nothing else locks.
+const PUBLISHING_LOCK: Oid = 6104;
+
+/// Which databases have a part in the feed. They change only under the lock of its head.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Capture {
+    pub captured: Vec<Oid>,
+    /// Those, and any whose tables may still have audiences.
+    pub marked: Vec<Oid>,
+}
+
+fn audiences(publications: &[Publication], table: &Table) -> Vec<Audience> {
+    let covering = publications.iter().filter(|it| it.covers(table) && !it.actions.is_empty());
+    covering.map(|it| Audience { publication: it.name.clone(), actions: it.actions }).collect()
+}
+
+impl Access {
+    pub async fn publications(&self) -> Result<Vec<Publication>> {
+        Ok(self.store().get(PUBLICATIONS_KEY).await?.unwrap_or_default())
+    }
+
+    /// Keeps all others from changing publications, creating tables and capturing the database.
+    pub async fn lock_publishing(&self) -> Result<()> {
+        self.lock(PUBLISHING_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)
+    }
+
+    /// Call [`Self::lock_publishing`] before reading them, and afterwards see to the [`Self::outdated_tables`].
+    pub async fn set_publications(&self, publications: Vec<Publication>) -> Result<()> {
+        self.require_room("publications", Some(&self.publications().await?), &publications)?;
+        self.store().put(PUBLICATIONS_KEY, &publications).await
+    }
+
+    pub async fn capture(&self) -> Result<Capture> {
+        let store = self.store();
+        let captured = store.get(CAPTURED_KEY).await?.unwrap_or_default();
+        Ok(Capture { captured, marked: store.get(MARKED_KEY).await?.unwrap_or_default() })
+    }
+
+    /// A database that comes to be captured, or ceases to, must be [locked](Self::lock_publishing).
+    pub async fn set_capture(&self, capture: &Capture) -> Result<()> {
+        self.store().put(CAPTURED_KEY, &capture.captured).await?;
+        self.store().put(MARKED_KEY, &capture.marked).await
+    }
+
+    /// Whether this database is. The answer holds until the transaction ends.
+    pub async fn is_captured(&self) -> Result<bool> {
+        self.lock(PUBLISHING_LOCK, TableLock::RowExclusive, Wait::Block).await?;
+        let captured = self.store().get::<Vec<Oid>>(CAPTURED_KEY).await?;
+        Ok(captured.is_some_and(|it| it.contains(&self.database())))
+    }
+
+    async fn publications_in_force(&self) -> Result<Vec<Publication>> {
+        if self.is_captured().await? { self.publications().await } else { Ok(Vec::new()) }
+    }
+
+    /// Those that need [`Self::update_audiences`].
+    pub async fn outdated_tables(&self) -> Result<Vec<Oid>> {
+        let publications = self.publications_in_force().await?;
+        let is_outdated = |relation: &&Relation| matches!(relation, Relation::Table(it) if it.publishing.audiences != audiences(&publications, it));
+        let relations = self.all_relations(Sight::Latest).await?;
+        Ok(relations.iter().filter(is_outdated).map(|it| it.oid).collect())
+    }
+
+    /// Waits for a table's writers, and keeps new ones out until the transaction ends.
+    pub async fn update_audiences(&self, table: Oid) -> Result<()> {
+        let publications = self.publications_in_force().await?;
+        let lock = match baton_host::planted!("feed-rule-7-open-writers-go-unrecorded") {
+            true => TableLock::ShareUpdateExclusive,
+            false => TableLock::ShareRowExclusive,
+        };
+        let Some(Relation::Table(old)) = self.by_oid(table, lock, Wait::Block).await? else {
+            return Ok(());
+        };
+        let mut table = Table::clone(&old);
+        table.publishing.audiences = audiences(&publications, &table);
+        if table == *old { Ok(()) } else { self.store_relation(table.into(), false).await }
+    }
+
+    /// Gives a table that is about to be saved its audiences, whatever the caller's copy says.
+    pub(crate) async fn keep_audiences(
+        &self,
+        new: &mut Relation,
+        old: Option<&Relation>,
+    ) -> Result<()> {
+        let Relation::Table(table) = new else { return Ok(()) };
+        let parent = |table: &Table| table.partition_of.as_ref().map(|of| of.parent);
+        let due = match old {
+            _ if table.is_temporary() => return Ok(()),
+            Some(Relation::Table(old))
+                if parent(old) == parent(table)
+                    && old.partitioning.is_some() == table.partitioning.is_some() =>
+            {
+                old.publishing.audiences.clone()
+            }
+            _ => audiences(&self.publications_in_force().await?, table),
+        };
+        if table.publishing.audiences != due {
+            std::sync::Arc::make_mut(table).publishing.audiences = due;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,248 @@
+//! Records the changes of published tables for the feed.
+//!
+//! Each record is a message of `pgoutput`, as a consumer will get it, or a [`Description`]. A transaction describes
+//! each table before its first change of it. So the stream needs no catalog, however late it is read.
+
+use std::sync::Arc;
+
+use baton_catalog::{Actions, Audience, Column, OrSqlError, ReplicaIdentity, Table};
+use baton_pgoutput::{self as pgoutput, Identity, Message, Old, Tuple};
+use baton_values::meter::metered;
+use baton_values::{Context, EnumType, Oid, Result, RowType, TimeZone, Type, Value, write_text};
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::Environment;
+use crate::plan::identical;
+
+/// No message of `pgoutput` begins with it.
+const DESCRIPTION: u8 = 0;
+
+/// A table as it was when it was changed.
+pub struct Description {
+    pub table: Oid,
+    /// It has row security.
+    pub is_secured: bool,
+    pub audiences: Vec<Audience>,
+    /// Those for its types, and then the one for itself.
+    pub messages: Vec<Bytes>,
+}
+
+impl Description {
+    /// The table that a record describes, if it is a description.
+    pub fn table_of(record: &[u8]) -> Option<Oid> {
+        record.strip_prefix(&[DESCRIPTION])?.first_chunk().copied().map(Oid::from_be_bytes)
+    }
+
+    /// `None` if it is malformed.
+    pub fn decode(mut record: Bytes) -> Option<Self> {
+        fn counted(rest: &mut Bytes) -> Option<Bytes> {
+            let length = rest.try_get_u32().ok()? as usize;
+            (length <= rest.len()).then(|| rest.split_to(length))
+        }
+        let (table, rest) = (Self::table_of(&record)?, &mut record);
+        rest.advance(1 + size_of::<Oid>());
+        let (is_secured, count) = (rest.try_get_u8().ok()? != 0, rest.try_get_u32().ok()?);
+        let audience = |_| {
+            let actions = Actions::from_bits(rest.try_get_u8().ok()?)?;
+            Some(Audience { actions, publication: String::from_utf8(counted(rest)?.into()).ok()? })
+        };
+        let (audiences, mut messages) =
+            ((0..count).map(audience).collect::<Option<_>>()?, Vec::new());
+        while !rest.is_empty() {
+            messages.push(counted(rest)?);
+        }
+        Some(Self { table, is_secured, audiences, messages })
+    }
+
+    fn encode(table: &Table, messages: &[Message], out: &mut Vec<u8>) {
+        let counted = |out: &mut Vec<u8>, write: &dyn Fn(&mut Vec<u8>)| {
+            out.put_u32(0);
+            let start = out.len();
+            write(out);
+            let length = (out.len() - start) as u32;
+            out[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+        };
+        out.put_u8(DESCRIPTION);
+        out.put_u32(table.oid);
+        out.put_u8(table.security.is_enabled.into());
+        out.put_u32(table.publishing.audiences.len() as u32);
+        for Audience { publication, actions } in &table.publishing.audiences {
+            out.put_u8(actions.bits());
+            counted(out, &|out| out.put_slice(publication.as_bytes()));
+        }
+        messages.iter().for_each(|message| counted(out, &|out| message.encode(out)));
+    }
+}
+
+/// Spells values alike for every writer, whatever its settings.
+struct Canonical<'e>(&'e dyn Environment);
+
+impl Context for Canonical<'_> {
+    fn time_zone(&self) -> TimeZone {
+        TimeZone::UTC
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.0.transaction_time()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.0.statement_time()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.0.clock_time()
+    }
+
+    fn random_u64(&self) -> u64 {
+        self.0.random_u64()
+    }
+
+    fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
+        self.0.enum_type(oid)
+    }
+
+    fn row_type(&self, relation: Oid) -> Option<Arc<RowType>> {
+        self.0.row_type(relation)
+    }
+
+    fn note_missing_label(&self, oid: Oid) {
+        self.0.note_missing_label(oid);
+    }
+
+    fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
+        self.0.object_name(alias, oid)
+    }
+}
+
+/// As in PostgreSQL 15, generated columns are left out.
+fn sent_columns(table: &Table) -> impl Iterator<Item = (usize, &Column)> {
+    table.live_columns().filter(|(_, column)| !column.is_generated())
+}
+
+/// The columns by which a consumer finds a row. With `None` it gets all of the old one, so no write is refused.
+fn key_of(table: &Table) -> Option<Vec<usize>> {
+    let key = table.indexes[table.identity_index()?].key_columns()?;
+    key.iter().all(|&at| !table.columns[at].is_generated()).then_some(key)
+}
+
+fn is_wanted(table: &Table, action: Actions) -> bool {
+    table.publishing.audiences.iter().any(|it| it.actions.contains(action))
+}
+
+async fn record(env: &dyn Environment, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+    env.access().transaction().record(env.access().database(), write).await.or_sql()
+}
+
+/// Names a type that is not built in.
+async fn name_type(env: &dyn Environment, ty: Type) -> Result<Option<Message>> {
+    let (directory, element) = (env.access().directory(), ty.element());
+    let named = match element.unwrap_or(ty) {
+        Type::Enum(oid) => {
+            directory.enum_type(oid).map(|it| (it.schema, it.definition.name.to_string()))
+        }
+        Type::Composite(oid) => {
+            env.access().peek_at(oid).await?.map(|it| (it.schema, it.name.clone()))
+        }
+        _ => None,
+    };
+    Ok(named.map(|(schema, name)| Message::Type {
+        oid: ty.oid(),
+        schema: directory.schema_name(schema).to_owned(),
+        name: if element.is_some() { format!("_{name}") } else { name },
+    }))
+}
+
+async fn describe(env: &dyn Environment, table: &Table) -> Result<()> {
+    let access = env.access();
+    if !access.transaction().introduces((table.oid, access.generation().unwrap_or(u64::MAX))) {
+        return Ok(());
+    }
+    let (key, mut messages) = (key_of(table), Vec::new());
+    for (_, column) in
+        sent_columns(table).filter(|it| it.1.ty.oid() >= baton_values::FIRST_USER_OID)
+    {
+        messages.extend(name_type(env, column.ty).await?);
+    }
+    let column = |(at, it): (usize, &Column)| pgoutput::Column {
+        is_key: key.as_ref().is_none_or(|key| key.contains(&at)),
+        name: it.name.clone(),
+        ty: it.ty.oid(),
+        modifier: it.typmod,
+    };
+    messages.push(Message::Relation(pgoutput::Relation {
+        oid: table.oid,
+        schema: access.directory().schema_name(table.schema).to_owned(),
+        name: table.name.clone(),
+        identity: match (&key, table.publishing.identity) {
+            (None, _) => Identity::Full,
+            (_, ReplicaIdentity::Index) => Identity::Index,
+            _ => Identity::Default,
+        },
+        columns: sent_columns(table).map(column).collect(),
+    }));
+    record(env, |out| Description::encode(table, &messages, out)).await
+}
+
+/// An insert has no old row, and a delete no new one.
+pub(super) async fn capture_row(
+    env: &dyn Environment,
+    table: &Table,
+    old: Option<&[Value]>,
+    new: Option<&[Value]>,
+) -> Result<()> {
+    let action = match (old, new) {
+        (None, _) => Actions::INSERT,
+        (_, None) => Actions::DELETE,
+        _ => Actions::UPDATE,
+    };
+    if !is_wanted(table, action) {
+        return Ok(());
+    }
+    let size = old.into_iter().chain(new).flatten().map(Value::memory_size).sum::<usize>();
+    // Its text may be twice as long, and is copied once.
+    baton_values::check_room(4 * size)?;
+    if table.columns.iter().any(|column| column.ty.names_listed_objects()) {
+        env.load_relation_names().await?;
+    }
+    describe(env, table).await?;
+    let tuple = |row: &[Value], only: Option<&[usize]>| {
+        let is_sent = |at: &usize| !row[*at].is_null() && only.is_none_or(|only| only.contains(at));
+        let columns = sent_columns(table).map(|(at, _)| Some(at).filter(is_sent));
+        Tuple::of_texts(columns, |at, out| {
+            write_text(&Canonical(env), table.columns[at].ty, &row[at], out)
+        })
+    };
+    let find = |old: &[Value]| match (key_of(table), new) {
+        (None, _) => Some(Old::Row(tuple(old, None))),
+        (Some(key), Some(new)) if key.iter().all(|&at| identical(&old[at], &new[at])) => None,
+        (Some(key), _) => Some(Old::Key(tuple(old, Some(&key)))),
+    };
+    let message = metered::<_, baton_values::SqlError>(|| {
+        let (table, found) = (table.oid, old.and_then(find));
+        Ok(match (action, new.map(|new| tuple(new, None))) {
+            (Actions::INSERT, Some(new)) => Message::Insert { table, new },
+            (_, Some(new)) => Message::Update { table, old: found, new },
+            (_, None) => Message::Delete { table, old: found.expect("a deleted row is named") },
+        })
+    })?;
+    record(env, |out| message.encode(out)).await
+}
+
+pub async fn capture_truncation(
+    env: &dyn Environment,
+    tables: &[Arc<Table>],
+    cascades: bool,
+    restarts_identity: bool,
+) -> Result<()> {
+    let mut wanted = Vec::new();
+    for table in tables.iter().filter(|table| is_wanted(table, Actions::TRUNCATE)) {
+        describe(env, table).await?;
+        wanted.push(table.oid);
+    }
+    if wanted.is_empty() {
+        return Ok(());
+    }
+    record(env, |out| Message::Truncate { tables: wanted, cascades, restarts_identity }.encode(out))
+        .await
+}

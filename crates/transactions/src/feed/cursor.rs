@@ -1,0 +1,140 @@
+//! Reads a slot's stream, a few chunks at a time.
+
+use baton_host::planted;
+use bytes::{Buf, Bytes, BytesMut};
+
+use super::store::{COMMIT_BYTES, Feed, Stamp, malformed, open_chunk, unpack};
+use super::{Claim, Position, Refusal, Slot};
+use crate::{Error, Isolation, Result};
+
+const READ_BYTES: usize = 1 << 20;
+
+#[derive(Debug)]
+pub enum Item {
+    /// With where the transaction begins.
+    Begin(Position, Stamp),
+    Record(Position, Bytes),
+    Commit(Stamp),
+}
+
+/// It gives the transactions of the slot's database.
+pub struct Cursor<'c> {
+    claim: &'c Claim,
+    database: u32,
+    /// Transactions whose commits are below this are passed over.
+    from: Position,
+    /// That of the first byte of `unread`.
+    at: Position,
+    unread: BytesMut,
+    /// The transaction that has begun.
+    open: Option<Stamp>,
+    /// The end of the last transaction that was given or passed over.
+    passed: Position,
+}
+
+async fn look(claim: &Claim) -> Result<(Feed, Result<Slot, Refusal>)> {
+    let transaction = claim.database.connect().begin(Isolation::ReadCommitted);
+    let feed = transaction.feed().await?.ok_or_else(malformed)?;
+    let slot = claim.check(&feed).await?;
+    // Nothing is shown of a round that may yet be lost.
+    transaction.connection().confirm().await.map(|()| (feed, slot))
+}
+
+impl<'c> Cursor<'c> {
+    pub(super) async fn open(claim: &'c Claim, from: Position) -> Result<Result<Self, Refusal>> {
+        let (feed, Slot { database, confirmed, .. }) = match look(claim).await? {
+            (feed, Ok(slot)) => (feed, slot),
+            (_, Err(refusal)) => return Ok(Err(refusal)),
+        };
+        // Some clients add one to each position. Any further, and they would miss what is yet to be sealed.
+        if from > feed.end() + COMMIT_BYTES as u64 {
+            return Ok(Err(Refusal::Beyond(feed.end())));
+        }
+        let from = from.max(confirmed);
+        let (at, unread) = (feed.start_before(from).await?, BytesMut::new());
+        Ok(Ok(Self { claim, database, from, at, unread, open: None, passed: at }))
+    }
+
+    /// Every transaction whose commit is below this has been given whole, or is not wanted (rule 5).
+    pub fn passed(&self) -> Position {
+        match planted!("feed-rule-5-keepalive-runs-ahead") {
+            true => *self.claim.database.0.feed.end.lock(),
+            false => self.passed,
+        }
+    }
+
+    fn advance(&mut self, to: Position) {
+        self.unread.advance(((to - self.at) as usize).min(self.unread.len()));
+        self.at = to;
+    }
+
+    /// `None` if the next takes a [`Self::fill`].
+    pub fn take(&mut self) -> Result<Option<Item>> {
+        loop {
+            let at = self.at;
+            match self.open {
+                Some(stamp) if at == stamp.commit => {
+                    self.advance(stamp.end());
+                    (self.open, self.passed) = (None, stamp.end());
+                    return Ok(Some(Item::Commit(stamp)));
+                }
+                Some(stamp) => {
+                    let Some(length) = self.unread.first_chunk() else { return Ok(None) };
+                    let whole = size_of_val(length) + u32::from_be_bytes(*length) as usize;
+                    if at + whole as u64 > stamp.commit {
+                        return Err(malformed());
+                    } else if self.unread.len() < whole {
+                        return Error::unless_room_for(whole).map(|()| None);
+                    }
+                    self.at += whole as u64;
+                    let record = self.unread.split_to(whole).freeze();
+                    return Ok(Some(Item::Record(at, record.slice(size_of::<u32>()..))));
+                }
+                None => {
+                    let Some(stamp) = self.unread.get(..Stamp::BYTES) else { return Ok(None) };
+                    let stamp = Stamp::from_bytes(stamp);
+                    let is_cut =
+                        planted!("feed-rule-4-begun-transaction-is-skipped") && at < self.from;
+                    if stamp.commit < at + Stamp::BYTES as u64 {
+                        return Err(malformed());
+                    } else if stamp.database == self.database
+                        && stamp.commit >= self.from
+                        && !is_cut
+                    {
+                        self.advance(at + Stamp::BYTES as u64);
+                        self.open = Some(stamp);
+                        return Ok(Some(Item::Begin(at, stamp)));
+                    }
+                    self.advance(stamp.end());
+                    self.passed = stamp.end();
+                }
+            }
+        }
+    }
+
+    fn fetched(&self) -> Position {
+        self.at + self.unread.len() as u64
+    }
+
+    /// Waits until a [`Self::fill`] would find something.
+    pub async fn until_more(&self) {
+        let end = &self.claim.database.0.feed.end;
+        end.until(|end| (*end > self.fetched()).then_some(())).await;
+    }
+
+    /// Fetches some more of the stream, and says whether there was any.
+    pub async fn fill(&mut self) -> Result<Result<bool, Refusal>> {
+        let (feed, before) = match look(self.claim).await? {
+            (feed, Ok(_)) => (feed, self.unread.len()),
+            (_, Err(refusal)) => return Ok(Err(refusal)),
+        };
+        let mut chunks = feed.chunks(self.fetched());
+        while self.fetched() < feed.end() && self.unread.len() < before + READ_BYTES {
+            let (label, packed) = open_chunk(chunks.next().await?.ok_or_else(malformed)?.value)?;
+            let (bytes, skipped) = (unpack(packed)?, self.fetched().checked_sub(label.start));
+            let new = skipped.and_then(|it| bytes.get(it as usize..)).ok_or_else(malformed)?;
+            self.unread.extend_from_slice(new);
+        }
+        Ok(Ok(self.unread.len() > before))
+    }
+}

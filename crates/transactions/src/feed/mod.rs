@@ -1,0 +1,37 @@
+//! The change feed: one stream of whole transactions for the cluster, in the order of their commits
+//! (journal/publishing.md). It carries *records*, whose meaning is its users' business.
+//!
+//! A transaction writes its records as a *note*, in rows of its life's own tree. So they are as durable and as
+//! atomic as its other writes. A *round* takes a snapshot, and appends the notes that have committed since the
+//! last round to the stream. A *slot* is only a position in that.
+//!
+//! 1. While the feed is on, the horizon never passes what is sealed, so the times of later commits stay known.
+//! 2. A gap is an error. Where one can't be ruled out, the slots are *lost*.
+//! 3. A position is an offset in the stream. Each record has its own, at least eight from the next.
+//! 4. A reader gets each transaction whose commit is not below its starting position, whole.
+//! 5. What a reader is told that it has passed holds no transaction that it has yet to get.
+//! 6. The position that [`Database::seal_feed`](crate::Database::seal_feed) gives covers every acknowledged commit.
+//! 7. A new slot's position and its snapshot are those of one round.
+//!
+//! - `note`: how a transaction collects its records, and how they are stored.
+//! - `store`: the feed's tree, with its head and the stream.
+//! - `round`: sealing.
+//! - `slots`: making, holding, advancing and losing slots.
+//! - `cursor`: reading the stream.
+//! - `duties`: what each life does in the background. While the feed is off, that is nothing.
+
+mod cursor;
+mod duties;
+mod note;
+mod round;
+mod slots;
+mod store;
+
+pub use cursor::{Cursor, Item};
+pub(crate) use duties::Duties;
+pub(crate) use note::{Draft, Extent};
+pub use slots::{Claim, Loss, Refusal, Slot, Stage};
+pub use store::{Feed, Stamp};
+
+/// An offset in the stream.
+pub type Position = u64;

@@ -1,0 +1,241 @@
+//! A transaction's note: its records, each after its length in four bytes.
+//!
+//! | Key in its life's tree | Value |
+//! | --- | --- |
+//! | 0, a timestamp below its commit's, its ID | The [`Cover`], and then the note's end |
+//! | 1, its ID, an offset | A piece of a long note |
+//!
+//! Numbers in keys are big-endian. Each value fits in a leaf, so a sealed note can be removed outside any
+//! transaction. Deleting it would leave versions for old snapshots, which each round would have to pass.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_host::planted;
+use baton_model::Timestamp;
+use baton_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::database::NodeState;
+use crate::row::fit::max_inline;
+use crate::{Direction, Entry, Error, Result, Scan, Sight, Statement, Transaction, Xid};
+
+const COVERS: u8 = 0;
+const PIECES: u8 = 1;
+/// A transaction keeps about this much of its note in memory.
+const KEPT_BYTES: usize = 32 << 10;
+/// With its length, a record has at least eight bytes (rule 3).
+const LEAST_RECORD_BYTES: usize = 4;
+const MOST_COVER_BYTES: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Draft {
+    /// How many bytes have been written as pieces.
+    stored: u64,
+    rest: Vec<u8>,
+    database: u32,
+    /// See [`Transaction::introduces`]. Each with the note's length at the time.
+    introduced: Vec<((u32, u64), u64)>,
+}
+
+/// What a savepoint goes back to.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Extent {
+    stored: u64,
+    length: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Cover {
+    pub database: u32,
+    /// In microseconds of Unix time.
+    pub time: i64,
+    /// How many bytes lie in pieces.
+    pub stored: u64,
+}
+
+/// A note that has committed.
+pub(super) struct Note {
+    pub tree: Tree,
+    pub xid: Xid,
+    pub cover: Cover,
+    pub end: Vec<u8>,
+}
+
+impl Draft {
+    fn length(&self) -> u64 {
+        self.stored + self.rest.len() as u64
+    }
+}
+
+fn piece_key(xid: Xid, offset: u64) -> Vec<u8> {
+    [&[PIECES][..], &xid.0.to_be_bytes(), &offset.to_be_bytes()].concat()
+}
+
+/// Reads the pieces of a note from an offset on.
+pub(super) fn pieces(statement: &Statement, tree: Tree, xid: Xid, from: u64) -> Scan {
+    let (from, to) = (piece_key(xid, from), piece_key(xid, u64::MAX));
+    statement.scan(
+        tree,
+        Bound::Included(from),
+        Bound::Included(to),
+        Direction::Forward,
+        Sight::Snapshot,
+    )
+}
+
+/// Reads at least the covers of those that had committed by a time.
+pub(super) fn covers(statement: &Statement, tree: Tree, by: Timestamp) -> Scan {
+    let to = Bound::Excluded([&[COVERS][..], &by.0.to_be_bytes()].concat());
+    statement.scan(tree, Bound::Unbounded, to, Direction::Forward, Sight::Snapshot)
+}
+
+/// No note from this cover on had committed by this time.
+pub(super) fn floor_of(entry: &Entry<'_>) -> Result<Timestamp> {
+    let floor = entry.key.get(1..).and_then(<[u8]>::first_chunk).ok_or_else(malformed)?;
+    Ok(Timestamp(u64::from_be_bytes(*floor)))
+}
+
+pub(super) fn malformed() -> Error {
+    Error::malformed("note of the change feed")
+}
+
+impl Note {
+    pub fn of(tree: Tree, entry: &Entry<'_>) -> Result<Self> {
+        let xid = Xid(u64::from_be_bytes(*entry.key.last_chunk().ok_or_else(malformed)?));
+        let (cover, end) = postcard::take_from_bytes(entry.value).map_err(|_| malformed())?;
+        Ok(Self { tree, xid, cover, end: end.to_vec() })
+    }
+}
+
+impl Transaction {
+    /// Whether this is the first that its note hears of a subject. If so, the next record must tell of that.
+    pub fn introduces(&self, subject: (u32, u64)) -> bool {
+        let mut draft = self.0.note.borrow_mut();
+        let draft = draft.get_or_insert_default();
+        let is_new = draft.introduced.iter().rev().all(|(known, _)| *known != subject);
+        if is_new {
+            draft.introduced.push((subject, draft.length()));
+        }
+        is_new
+    }
+
+    /// Adds a record to what the feed will carry if this transaction commits. The feed must have been started.
+    pub async fn record(&self, database: u32, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        self.writer()?;
+        let mut draft = self.0.note.take().unwrap_or_default();
+        let start = draft.rest.len() + size_of::<u32>();
+        draft.rest.resize(start, 0);
+        write(&mut draft.rest);
+        let (len, is_full) = (draft.rest.len() - start, draft.rest.len() >= KEPT_BYTES);
+        assert!(len >= LEAST_RECORD_BYTES, "a record is too short to have a position");
+        draft.rest[start - size_of::<u32>()..start].copy_from_slice(&(len as u32).to_be_bytes());
+        draft.database = database;
+        self.0.note.replace(Some(draft));
+        match len {
+            len if len > i32::MAX as usize - 64 => {
+                Err(Error::ValueTooLong { len, max: i32::MAX as usize - 64 })
+            }
+            _ if is_full => Box::pin(self.store_rest()).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// The draft changes only at the end, since a rollback removes the pieces of a call that fails.
+    async fn store_rest(&self) -> Result<()> {
+        let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
+        let room = max_inline(self.node().forest().limits());
+        for start in (0..).step_by(room) {
+            let piece = self.0.note.borrow().as_ref().and_then(|draft| {
+                let piece = draft.rest.get(start..)?.chunks(room).next()?;
+                Some((piece_key(xid, draft.stored + start as u64), piece.to_vec()))
+            });
+            let Some((key, piece)) = piece else { break };
+            self.put(tree, &key, &piece).await?;
+        }
+        if let Some(draft) = &mut *self.0.note.borrow_mut() {
+            draft.stored = draft.length();
+            draft.rest = Vec::new();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn extent_of_note(&self) -> Extent {
+        let extent = |it: &Draft| Extent { stored: it.stored, length: it.length() };
+        self.0.note.borrow().as_deref().map(extent).unwrap_or_default()
+    }
+
+    /// Call it before the writes since the savepoint are removed. Pieces among them may hold earlier records.
+    pub(crate) async fn cut_note(&self, Extent { stored, length }: Extent) -> Result<()> {
+        if planted!("feed-note-outlasts-a-savepoint") {
+            return Ok(());
+        }
+        let Some(mut draft) = self.0.note.take() else { return Ok(()) };
+        let kept = (length - stored) as usize;
+        if draft.stored > stored {
+            baton_host::rare!("feed: a rollback takes pieces of a note back");
+            let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
+            (draft.stored, draft.rest) = (stored, Vec::new());
+            while draft.rest.len() < kept {
+                let key = piece_key(xid, draft.length());
+                let piece = self.statement().get(tree, &key, Sight::Latest).await?;
+                draft.rest.extend(piece.ok_or_else(malformed)?.value);
+            }
+        }
+        draft.rest.truncate(kept);
+        draft.introduced.retain(|&(_, at)| at < length);
+        self.0.note.replace(Some(draft).filter(|_| length > 0));
+        Ok(())
+    }
+
+    /// Call it once, before the commit's timestamp is asked for.
+    pub(crate) async fn finish_note(&self) -> Result<()> {
+        let node = self.node();
+        let Extent { stored, length } = self.extent_of_note();
+        if (length - stored) as usize + MOST_COVER_BYTES > max_inline(node.forest().limits()) {
+            self.store_rest().await?;
+        }
+        let tree = node.own_notes().await?;
+        let Draft { stored, rest, database, .. } = *self.0.note.take().unwrap_or_default();
+        let mut value = Vec::with_capacity(MOST_COVER_BYTES + rest.len());
+        let time = node.life.storage().time().read().0 / 1000;
+        baton_wire::encode(&Cover { database, time, stored }, &mut value);
+        value.extend(rest);
+        let mut key = [COVERS; 17];
+        key[1..9].copy_from_slice(&node.pipeline.latest().0.to_be_bytes());
+        key[9..].copy_from_slice(&self.xid()?.0.to_be_bytes());
+        self.put(tree, &key, &value).await
+    }
+}
+
+impl NodeState {
+    /// Removes this life's notes that had committed by `sealed`. The round
+    /// that sealed them must be durable.
+    pub(super) async fn remove_notes(
+        self: &Arc<Self>,
+        tree: Tree,
+        sealed: Timestamp,
+    ) -> Result<()> {
+        let (statement, logged) = (self.own_statement(), baton_cache::Tally::default());
+        let remove = async |key: &[u8]| {
+            self.cache.pace(&logged, key.len()).await?;
+            self.forest().remove(tree, key).await?;
+            statement.transaction().connection().pace().await
+        };
+        let mut covers = covers(&statement, tree, sealed);
+        while let Some(entry) = covers.next().await? {
+            if entry.committed.is_none_or(|at| at > sealed) {
+                continue;
+            }
+            let Note { xid, cover, .. } = Note::of(tree, &entry)?;
+            if cover.stored > 0 {
+                let mut pieces = pieces(&statement, tree, xid, 0);
+                while let Some(piece) = pieces.next().await? {
+                    remove(piece.key).await?;
+                }
+            }
+            remove(entry.key).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! A round, which is one ordinary transaction under the lock of the feed's head. Any node may make one.
+
+use std::collections::BTreeMap;
+
+use baton_host::{planted, rare};
+use baton_model::Timestamp;
+use baton_tree::Tree;
+
+use super::note::{self, Note};
+use super::store::{COMMIT_BYTES, Feed, Stamp};
+use super::{Loss, Position, Stage};
+use crate::errands::receipts::commit;
+use crate::{Database, Error, Isolation, Need, Result};
+
+/// Consumers may have seen commits that a restore has lost, so their positions are never used again.
+const LEAP: Position = 1 << 44;
+/// Consumers take lower numbers for PostgreSQL's special IDs.
+const FIRST_NUMBER: u32 = 3;
+
+/// The notes of a round, by the times of their commits.
+struct Harvest {
+    notes: BTreeMap<Timestamp, Note>,
+    bytes: usize,
+    most_bytes: usize,
+    /// Those that committed later are left to the next round.
+    until: Timestamp,
+}
+
+impl Harvest {
+    fn add(&mut self, committed: Timestamp, note: Note) -> Result<()> {
+        let size = |note: &Note| 2 * size_of::<Note>() + note.end.len();
+        self.bytes += size(&note);
+        // Only commits whose times have been forgotten share one.
+        if self.notes.insert(committed, note).is_some() {
+            return Err(Error::SnapshotTooOld);
+        }
+        while self.bytes > self.most_bytes
+            && self.notes.len() > 1
+            && let Some((last, note)) = self.notes.pop_last()
+        {
+            (self.bytes, self.until) = (self.bytes - size(&note), Timestamp(last.0 - 1));
+        }
+        Ok(())
+    }
+}
+
+impl Feed {
+    /// Whether the database has gone on from an earlier point since the last round.
+    pub(super) fn has_gone_back(&self) -> bool {
+        let last_life = self.transaction().node().life.view().last_life;
+        last_life.has_skipped_since(self.head.last_life)
+            && !planted!("feed-rule-2-restore-unnoticed")
+    }
+
+    /// Says whether the stream has come up to the snapshot.
+    async fn seal(&mut self, dead: impl Fn(baton_model::LifeId) -> bool) -> Result<bool> {
+        let (now, trees) = (self.statement.snapshot().await?, self.trees_of_notes().await?);
+        let most_bytes = self.transaction().node().config.round_bytes;
+        let mut harvest = Harvest { notes: BTreeMap::new(), bytes: 0, most_bytes, until: now };
+        if self.has_gone_back() {
+            self.lose_all(Loss::Restore).await?;
+            self.head.end += LEAP;
+        } else if self.slots().await?.iter().any(|slot| slot.stage == Stage::Ready) {
+            if self.transaction().node().horizon.get() > self.head.sealed {
+                rare!("feed: the horizon has passed the last round");
+            }
+            let found = trees.iter().map(|&(_, tree)| self.first_leaf(tree));
+            futures::future::try_join_all(found).await?;
+            for &(_, tree) in &trees {
+                self.gather(tree, &mut harvest).await?;
+            }
+        }
+        let mut notes = Vec::from_iter(harvest.notes.into_values());
+        if planted!("feed-sealed-in-order-of-ids") {
+            notes.sort_by_key(|note| note.xid);
+        }
+        for note in notes {
+            self.append_note(note).await?;
+        }
+        for (life, tree) in trees.into_iter().filter(|it| dead(it.0) && harvest.until == now) {
+            rare!("feed: a dead life's notes are all sealed");
+            self.drop_notes(life, tree).await?;
+        }
+        self.head.sealed = harvest.until;
+        self.head.last_life =
+            self.head.last_life.max(self.transaction().node().life.view().last_life);
+        self.save().await.map(|()| harvest.until == now)
+    }
+
+    /// Each life has its own, so all are asked for at once.
+    async fn first_leaf(&self, tree: Tree) -> Result<()> {
+        Ok(self.transaction().node().forest().read(tree, &[]).await.map(drop)?)
+    }
+
+    async fn gather(&self, tree: Tree, harvest: &mut Harvest) -> Result<()> {
+        let mut covers = note::covers(&self.statement, tree, harvest.until);
+        while let Some(entry) = covers.next().await? {
+            let committed = entry.committed.ok_or_else(note::malformed)?;
+            if note::floor_of(&entry)? >= harvest.until {
+                break;
+            } else if committed > self.head.sealed && committed <= harvest.until {
+                harvest.add(committed, Note::of(tree, &entry)?)?;
+            }
+            self.transaction().connection().pace().await?;
+        }
+        self.require_exact_times(tree, harvest.until).await
+    }
+
+    /// A commit whose time has been forgotten shows a later one. By rule 21 of the architecture, a reader as of
+    /// the last round is refused if any of these notes could be such a one.
+    async fn require_exact_times(&self, tree: Tree, until: Timestamp) -> Result<()> {
+        let database = self.transaction().connection().database();
+        let earlier = database.connect().begin(Isolation::RepeatableRead);
+        earlier.read_as_of(self.head.sealed);
+        let mut covers = note::covers(&earlier.statement(), tree, until);
+        while covers.next().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn append_note(&mut self, Note { tree, xid, cover, end }: Note) -> Result<()> {
+        let (first, head) = (self.end(), &mut self.head);
+        head.number = head.number.wrapping_add(1).max(FIRST_NUMBER);
+        head.time = head.time.max(cover.time);
+        let commit = first + (Stamp::BYTES + end.len()) as u64 + cover.stored;
+        let stamp =
+            Stamp { commit, database: cover.database, number: head.number, time: head.time };
+        self.append(first, &stamp.to_bytes()).await?;
+        if cover.stored > 0 {
+            let mut pieces = note::pieces(&self.statement, tree, xid, 0);
+            while let Some(piece) = pieces.next().await? {
+                self.append(first, piece.value).await?;
+            }
+        }
+        self.append(first, &end).await?;
+        if self.end() != commit {
+            return Err(note::malformed());
+        }
+        self.append(first, &[0; COMMIT_BYTES]).await
+    }
+}
+
+impl Database {
+    /// Brings the stream up to a snapshot that is taken now, and does `then` in the same transaction.
+    pub(super) async fn seal_and<T>(
+        &self,
+        mut then: impl AsyncFnMut(&Feed) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            let transaction = self.connect().begin(Isolation::ReadCommitted);
+            // It moves only what has been written already, and lets that be freed.
+            let _need = transaction.connection().declare_need(Need::Vital);
+            // A life that this view fences has made its last commit before the snapshot.
+            let view = self.0.life.view();
+            let mut feed = transaction.lock_feed().await?;
+            let before = feed.head;
+            let done = match feed.seal(|life| view.fences(life)).await {
+                Ok(true) => Some(then(&feed).await?),
+                Ok(false) => None,
+                Err(gap @ (Error::SnapshotTooOld | Error::Damaged(_) | Error::TreeDropped)) => {
+                    transaction.rollback();
+                    tracing::warn!(cause = %gap, "the change feed has a gap");
+                    self.lose_all_slots(Some(before.sealed), Loss::Gap).await?;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            commit(&feed.statement).await?;
+            self.0.announce_round();
+            if let Some(done) = done {
+                return Ok(done);
+            }
+        }
+    }
+
+    /// The end of the stream, once that has every transaction which has been acknowledged so far (rule 6).
+    pub async fn seal_feed(&self) -> Result<Position> {
+        let transaction = self.connect().begin(Isolation::ReadCommitted);
+        match transaction.feed().await?.map(|feed| feed.head) {
+            Some(head) if head.is_on && !planted!("feed-rule-6-position-is-stale") => {
+                drop(transaction);
+                self.seal_and(async |feed| Ok(feed.end())).await
+            }
+            head => {
+                transaction.connection().confirm().await?;
+                Ok(head.map_or(super::store::FIRST_POSITION, |head| head.end))
+            }
+        }
+    }
+}

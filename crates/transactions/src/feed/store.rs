@@ -1,0 +1,293 @@
+//! The feed's tree, which the root tree names under the key `z`. It is made with the first slot.
+//!
+//! | Key | Value |
+//! | --- | --- |
+//! | 0 | The [`Head`] |
+//! | 1, a name | A [`Slot`](super::Slot) |
+//! | 2, a life, a tree's ID | That life's tree of notes |
+//! | 3, a position | The chunk of the stream that ends there: a [`Label`], and its bytes in zstd |
+//!
+//! In the stream, a transaction is its [`Stamp`], its note, and eight bytes that stand for its commit.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_model::{LifeId, Timestamp};
+use baton_tree::Tree;
+use bytes::{Buf, BufMut};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Position;
+use crate::database::NodeState;
+use crate::database::system::ROOT;
+use crate::errands::receipts::commit;
+use crate::{
+    Approach, Direction, Error, Found, Inserted, Need, Result, RowLock, Scan, Sight, Statement,
+    Transaction, Wait,
+};
+
+const POINTER: &[u8] = b"z";
+const HEAD: &[u8] = &[0];
+pub(super) const SLOTS: u8 = 1;
+const TREES: u8 = 2;
+const CHUNKS: u8 = 3;
+/// Consumers take zero for no position.
+pub(super) const FIRST_POSITION: Position = 1 << 24;
+const CHUNK_BYTES: usize = 128 << 10;
+const CHUNKS_FREED_AT_ONCE: usize = 2048;
+pub(super) const COMMIT_BYTES: usize = 8;
+pub(super) const LATEST: Approach =
+    Approach { sight: Sight::Latest, lock: RowLock::Update, wait: Wait::Block };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub is_on: bool,
+    /// The stream has the notes that had committed by then.
+    pub sealed: Timestamp,
+    pub end: Position,
+    /// Those of the last transaction.
+    pub number: u32,
+    pub time: i64,
+    /// The cluster's, at the last round. A restore or an override skips many.
+    pub last_life: LifeId,
+}
+
+/// What comes before a transaction's records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    pub commit: Position,
+    pub database: u32,
+    /// A running count, which wraps.
+    pub number: u32,
+    /// In microseconds of Unix time. It never falls.
+    pub time: i64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub start: Position,
+    /// Where the transaction begins that the chunk's first byte is of.
+    pub first: Position,
+}
+
+/// The feed as one transaction sees it, at one snapshot.
+pub struct Feed {
+    pub(super) statement: Statement,
+    pub(super) tree: Tree,
+    pub(super) head: Head,
+    /// The chunk that is being filled.
+    chunk: Option<(Label, Vec<u8>)>,
+}
+
+impl Stamp {
+    pub(super) const BYTES: usize = 24;
+
+    pub(super) fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        let mut out = &mut bytes[..];
+        out.put_u64(self.commit);
+        out.put_u32(self.database);
+        out.put_u32(self.number);
+        out.put_i64(self.time);
+        bytes
+    }
+
+    pub(super) fn from_bytes(mut bytes: &[u8]) -> Self {
+        let (commit, database) = (bytes.get_u64(), bytes.get_u32());
+        Self { commit, database, number: bytes.get_u32(), time: bytes.get_i64() }
+    }
+
+    /// Where the next transaction begins.
+    pub fn end(&self) -> Position {
+        self.commit + COMMIT_BYTES as u64
+    }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    baton_wire::encode(value, &mut bytes);
+    bytes
+}
+
+pub(super) fn malformed() -> Error {
+    Error::malformed("part of the change feed")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    baton_wire::decode(bytes).map_err(|_| malformed())
+}
+
+fn chunk_key(end: Position) -> Vec<u8> {
+    [&[CHUNKS][..], &end.to_be_bytes()].concat()
+}
+
+fn tree_key(life: LifeId, tree: Tree) -> Vec<u8> {
+    [&[TREES][..], &life.0.to_be_bytes(), &tree.id.0.to_be_bytes()].concat()
+}
+
+/// A chunk's label, and its bytes as they are stored.
+pub(super) fn open_chunk(value: &[u8]) -> Result<(Label, &[u8])> {
+    postcard::take_from_bytes(value).map_err(|_| malformed())
+}
+
+pub(super) fn unpack(packed: &[u8]) -> Result<Vec<u8>> {
+    zstd::bulk::decompress(packed, CHUNK_BYTES).map_err(|_| malformed())
+}
+
+impl Transaction {
+    pub(super) async fn feed_tree(&self) -> Result<Option<Tree>> {
+        let pointer = self.statement().get(ROOT, POINTER, Sight::Latest).await?;
+        pointer.map(|row| decode(&row.value)).transpose()
+    }
+
+    /// The feed as of now. `None` if there has never been a slot.
+    pub async fn feed(&self) -> Result<Option<Feed>> {
+        let Some(tree) = self.feed_tree().await? else { return Ok(None) };
+        let statement = self.fresh_statement().await?;
+        let head = statement.get(tree, HEAD, Sight::Snapshot).await?.ok_or_else(malformed)?;
+        Ok(Some(Feed { statement, tree, head: decode(&head.value)?, chunk: None }))
+    }
+
+    /// The same, once no other transaction can seal, add a slot or free chunks. It makes the feed if need be.
+    pub async fn lock_feed(&self) -> Result<Feed> {
+        loop {
+            let Some(tree) = self.feed_tree().await? else {
+                self.make_feed().await?;
+                continue;
+            };
+            let Found::Row(_) = self.statement().lock(tree, HEAD, LATEST).await? else {
+                return Err(malformed());
+            };
+            return self.feed().await?.ok_or_else(malformed);
+        }
+    }
+
+    async fn make_feed(&self) -> Result<()> {
+        let tree = self.create_system_tree().await?;
+        if self.statement().insert(ROOT, POINTER, &encode(&tree)).await? != Inserted::Done {
+            return self.drop_tree(tree).await;
+        }
+        let (sealed, last_life) = (Timestamp(0), self.node().life.view().last_life);
+        let head =
+            Head { is_on: false, sealed, end: FIRST_POSITION, number: 0, time: 0, last_life };
+        self.put(tree, HEAD, &encode(&head)).await
+    }
+}
+
+impl NodeState {
+    /// This life's tree of notes. With one for all lives, they would take turns with its few leaves.
+    pub(super) async fn own_notes(self: &Arc<Self>) -> Result<Tree> {
+        let plant = async {
+            let statement = self.own_statement();
+            let transaction = statement.transaction();
+            let _need = transaction.connection().declare_need(Need::Vital);
+            let feed = transaction.feed_tree().await?.ok_or_else(malformed)?;
+            let tree = transaction.create_system_tree().await?;
+            transaction.put(feed, &tree_key(self.id, tree), &encode(&tree)).await?;
+            commit(&statement).await.map(|()| tree)
+        };
+        match self.feed.notes.get() {
+            Some(tree) => Ok(*tree),
+            None => Box::pin(self.feed.notes.get_or_try_init(|| plant)).await.copied(),
+        }
+    }
+}
+
+impl Feed {
+    pub fn end(&self) -> Position {
+        self.head.end
+    }
+
+    pub(super) fn transaction(&self) -> &Transaction {
+        self.statement.transaction()
+    }
+
+    pub(super) fn scan(&self, from: Vec<u8>) -> Scan {
+        let to = Bound::Excluded(vec![from[0] + 1]);
+        self.statement.scan(
+            self.tree,
+            Bound::Included(from),
+            to,
+            Direction::Forward,
+            Sight::Snapshot,
+        )
+    }
+
+    /// Reads from the chunk that has the byte at this position.
+    pub(super) fn chunks(&self, from: Position) -> Scan {
+        self.scan(chunk_key(from.saturating_add(1)))
+    }
+
+    /// Where the transaction begins that has the byte at this position, or one before it.
+    pub(super) async fn start_before(&self, position: Position) -> Result<Position> {
+        match self.chunks(position).next().await? {
+            Some(chunk) => Ok(open_chunk(chunk.value)?.0.first.min(position)),
+            None => Ok(self.head.end),
+        }
+    }
+
+    pub(super) async fn trees_of_notes(&self) -> Result<Vec<(LifeId, Tree)>> {
+        let (mut rows, mut trees) = (self.scan(vec![TREES]), Vec::new());
+        while let Some(row) = rows.next().await? {
+            let life = row.key.get(1..).and_then(<[u8]>::first_chunk).ok_or_else(malformed)?;
+            trees.push((LifeId(u32::from_be_bytes(*life)), decode(row.value)?));
+        }
+        Ok(trees)
+    }
+
+    pub(super) async fn drop_notes(&self, life: LifeId, tree: Tree) -> Result<()> {
+        self.transaction().delete(self.tree, &tree_key(life, tree)).await?;
+        self.transaction().drop_tree(tree).await
+    }
+
+    /// Adds to the stream some bytes of the transaction that begins at `first`.
+    pub(super) async fn append(&mut self, first: Position, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let label = Label { start: self.head.end, first };
+            let (_, chunk) = self.chunk.get_or_insert_with(|| (label, Vec::new()));
+            let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - chunk.len()));
+            chunk.extend_from_slice(now);
+            (self.head.end, bytes) = (self.head.end + now.len() as u64, later);
+            if chunk.len() == CHUNK_BYTES {
+                self.store_chunk().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_chunk(&mut self) -> Result<()> {
+        let Some((label, bytes)) = self.chunk.take() else { return Ok(()) };
+        let mut value = encode(&label);
+        value.extend(zstd::bulk::compress(&bytes, 1).map_err(|_| Error::OutOfMemory)?);
+        self.transaction().put(self.tree, &chunk_key(self.head.end), &value).await?;
+        baton_host::yield_now().await;
+        Ok(())
+    }
+
+    /// Stores the head, and all that has been appended.
+    pub(super) async fn save(&mut self) -> Result<()> {
+        self.store_chunk().await?;
+        self.transaction().put(self.tree, HEAD, &encode(&self.head)).await
+    }
+
+    /// Frees chunks that no reader from this position on needs. Says whether that was all of them.
+    pub(super) async fn free_before(&self, position: Position) -> Result<bool> {
+        // An old snapshot keeps the versions of those that were freed, so they are not passed again.
+        let freed = &self.transaction().node().feed.freed;
+        let (needed, from) = (self.start_before(position).await?, *freed.lock());
+        let mut chunks = self.chunks(from).without_big_values();
+        for count in 0..CHUNKS_FREED_AT_ONCE {
+            let Some(chunk) = chunks.next().await? else { return Ok(true) };
+            let end = u64::from_be_bytes(*chunk.key.last_chunk().ok_or_else(malformed)?);
+            if count == 0 {
+                *freed.lock() = end - 1;
+            }
+            if end > needed {
+                return Ok(true);
+            }
+            self.transaction().delete(self.tree, chunk.key).await?;
+        }
+        Ok(false)
+    }
+}
