@@ -60,9 +60,7 @@ impl Statement {
 
 impl Transaction {
     async fn post_delete(&self, target: Target, tree: Tree, key: &[u8]) -> Result<()> {
-        if !planted!("rule-24-delete-overtakes-its-keys-post") {
-            self.settle_posts(Some(tree), Some(key)).await?;
-        }
+        self.settle_posts(Some(tree), Some(key)).await?;
         rare!("post: it deletes an entry");
         baton_host::observe!("written-at", Level::THIRD.0.into());
         let changes = vec![(Bytes::copy_from_slice(key), Posted::Delete)];
