@@ -26,3 +26,40 @@ Five realistic applications made a quarter to a half as much on three nodes behi
 | The host made half as many ticks a second as a lone node | Ticks are served behind commits, and a commit waits for another member's answer. That was read by a worker that was busy with clients. | A host reads its links on its first worker. |
 | The same | The first guess was the 600 µs for which a busy worker holds its messages. | A host holds none. By itself that gained nothing that one run could show. |
 | Sixteen nodes with links of 4,000 packets a second fell to 5 to 70 transactions a second, for 4 s in every 10 | Probably 900 sessions that moved to one node at once. No trial ever ended, as happens when its host is evicted. | A host takes 128 sessions for each worker, and 512 a second. One that is on trial has no successor. |
+| On those sixteen nodes with 120 sessions, a trial made a 15th to a 25th of the rate, and came again every 6 s. A step to 1,500 a second left waits of 5 s. | Its own backlog looked like a new load. Why the host was so slow was not traced. | No trial follows such a collapse for two minutes, and none is made among over six members. That was not measured again, and such clusters thus spread as 0.8.0 does. |
+
+## Figures
+
+Each is **one run** on a 32-core machine, of a plain release build, and the data was right in all that were checked, which the steps on sixteen nodes were not. Rates there drift by a quarter between runs. The applications had 72 clients for 6 s, of which the last 4 count.
+
+| Three nodes behind the proxy, over one | `ledger` | `checkout` | `parcels` | `wholesale` | `api` |
+| --- | --- | --- | --- | --- | --- |
+| 12 threads: 0.8.0, on another day | 0.22 | 0.25 | 0.36 | 0.53 | 0.51 |
+| Gathered | 0.79 | 1.25 | 1.24 | 0.84 | 0.99 |
+| And with no messages held | 0.77 | 0.60 | 0.90 | 0.73 | 0.83 |
+| And with links on the first worker | **0.96** | **0.91** | **1.24** | **0.92** | **0.92** |
+| The rate then, in thousands a second | 10.2 | 6.6 | 13.3 | 9.3 | 35.5 |
+| 2 threads: the first version | 0.86 | 1.08 | 1.38 | 0.89 | 1.47 |
+| The last | 0.81 | 1.09 | 1.28 | 0.88 | 1.56 |
+
+In the first gathered row, the lone node's run was short of cores, which flatters it. The last rows also have other changes to forwarding and to defaults, on both sides.
+
+With two threads, only `ledger` stayed gathered. **So a full cluster does not scale yet,** and the goal of twice one node's rate on `wholesale` and `api` is missed. To bound what placing sessions by their warehouse could give, each node got direct clients of five warehouses of its own. That made 2,505 a second against one node's 2,549, with 1.8 blocks sent and 0.5 errands for each transaction. All warehouses' own rows and districts lie in the same few leaves, so those would have to be split first, and no such placing was built.
+
+| Ferrowing through the proxy, on three nodes of six threads | Pipelines | With 900 clients, who stay spread | Function | Statement by statement | Locking |
+| --- | --- | --- | --- | --- | --- |
+| 0.8.0, thousands a second | 29.8 | 45.5 | 28.8 | 13.0 | 7.9 |
+| With gathering and all other changes since | 28.9 | 43.0 | 23.8 | 12.4 | 7.6 |
+
+The function's loss was not traced, and no run had `--spread-sessions`.
+
+| The longest wait after the busiest node is killed, at 70% of the ceiling | 0.8.0 | Gathered |
+| --- | --- | --- |
+| Ferrowing, statement by statement | 134 ms | 201, 175 and 315 ms |
+| Ferrowing's pipelines | 219 ms | 357 and 311 ms |
+| `ledger` | 126 ms, at 1,700 a second | 138 ms, at 4,600 |
+| `checkout` | | 135 ms, at 3,200 |
+
+Every run had 90% of its rate in the second after the kill's. **The goal of 200 ms is missed on Ferrowing,** whose two million accounts the successor must read anew. The 315 ms came a second after the kill, with links on the first worker. So they now stay off it for 8 s after a change of members, which was not measured.
+
+On six small nodes with 360 connections, 40 ms were added to all that one node sent. The worst second's p99 rose to 1.4 s, was back at 0.2 s five seconds after the fault, and then stayed under 0.52 s. On sixteen with 960 connections, a step from 300 to 3,000 a second had a worst p99 of 0.96 s.

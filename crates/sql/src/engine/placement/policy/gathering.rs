@@ -17,6 +17,8 @@ const WINDOW: usize = 3;
 /// A node hosts no more sessions than this, in all and for each of its workers. All of them must move there
 /// through its one link, and must be resumed if it dies.
 const MOST_SESSIONS: (u32, u32) = (1024, 128);
+/// Nor is there a host among more members, whose blocks would all have to pass through that link too.
+const MOST_MEMBERS: usize = 6;
 /// Gathering is worth a trial if this share of all waits is for other nodes.
 const SHARING: f32 = 0.15;
 /// But not if the rest of the work would fill so many nodes, or if so many blocks are read from storage for
@@ -55,7 +57,8 @@ const LONGEST_REST: Duration = Duration::from_secs(900);
 const CHANGED: (f32, f32) = (2.5, 1.5);
 /// No trial follows a change of members for this long, while the backlog drains.
 const RECOVERY: Duration = Duration::from_secs(8);
-/// Or for this long, if a host is lost that may have failed of its load.
+/// Or for this long, if a host has served so many times less than all nodes, or is lost and may have failed of its load.
+const COLLAPSE: f32 = 3.0;
 const AFTER_A_COLLAPSE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -158,6 +161,10 @@ impl Gathering {
         *self = Self { host, successor, verdict, no_trial_until, ..Self::default() };
     }
 
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.no_trial_until
+    }
+
     /// Returns the host and its successor, or nobody.
     pub fn step(&mut self, now: Instant, reports: &Reports, has_new_members: bool) -> Vec<LifeId> {
         if self.host.is_some() && report_of(reports, self.host).is_none() {
@@ -231,7 +238,7 @@ impl Gathering {
         }
         let is_settled = self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
         let other = match self.host {
-            _ if is_settled || now < self.no_trial_until => None,
+            _ if is_settled || self.is_recovering(now) => None,
             Some(_) => is_full.then_some(None),
             None => Self::host_worth_a_trial(reports, all).map(Some),
         };
@@ -251,7 +258,8 @@ impl Gathering {
     }
 
     fn host_worth_a_trial(reports: &Reports, all: Flow) -> Option<LifeId> {
-        let host = best_host(reports, None).filter(|_| reports.len() > 1)?;
+        let host =
+            best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&reports.len()))?;
         let sharing = all.from_afar / all.waits;
         let work_left = all.work * (1.0 - sharing).max(0.25);
         (all.from_afar >= LEAST_WAITING
@@ -289,6 +297,10 @@ impl Gathering {
         }
         self.host = former;
         let best = best.filter(|it| it.transactions > all.transactions).unwrap_or(all);
+        // Its backlog would look like another load, and call for the next trial.
+        if former.is_none() && before.lead_over(&best) > COLLAPSE {
+            self.no_trial_until = now + AFTER_A_COLLAPSE;
+        }
         self.conclude(now, before, best, true);
     }
 

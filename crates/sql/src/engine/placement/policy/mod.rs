@@ -159,6 +159,8 @@ impl Planner {
         };
         let alone = reports.iter().find(has_all_work).map(|it| it.0);
         let shares = Shares { reduced: self.relief.step(now, reports, alone.is_some()), hosts };
+        // Until then the others have blocks to replay and locks to hand over.
+        let alone = alone.filter(|_| !self.gathering.is_recovering(now));
         self.turn = self.turn.wrapping_add(1);
         let advice = |(life, turn)| {
             let (meeting, detour) =

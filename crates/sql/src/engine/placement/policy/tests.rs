@@ -96,6 +96,21 @@ fn a_trial_that_serves_worse_is_undone_and_is_repeated_ever_more_seldom() {
 }
 
 #[test]
+fn a_trial_that_collapses_is_not_repeated_for_its_own_backlog() {
+    let mut cluster = Cluster::new(sharing(), flow(120.0, 1.0, 500.0, 0.9));
+    assert!(cluster.run(4000) > 0.0 && cluster.hosts().is_empty());
+    cluster.spread = flow(3000.0, 1.5, 2000.0, 0.5);
+    cluster.spread.work *= 2.0;
+    assert_eq!(cluster.run(100_000), 0.0);
+}
+
+#[test]
+fn a_large_cluster_has_no_host() {
+    let members = (1..=16).map(LifeId).collect();
+    assert_eq!(Cluster { members, ..Cluster::new(sharing(), with_room()) }.run(60_000), 0.0);
+}
+
+#[test]
 fn a_full_node_keeps_the_load_if_all_nodes_serve_it_worse_until_it_changes() {
     let mut cluster = Cluster::new(flow(3000.0, 2.5, 20.0, 0.5), flow(6000.0, 1.0, 9.0, 0.0));
     cluster.run(300);
