@@ -132,8 +132,12 @@ impl Binder<'_, '_> {
         own_name: &str,
         ordinality: Option<Slot>,
     ) -> Result<Rows> {
-        if let ("pg_stat_get_activity", [pid]) = (function, &args[..]) {
-            return self.activity(pid.clone(), ordinality);
+        match (function, &args[..]) {
+            ("pg_stat_get_activity", [pid]) => return self.activity(pid.clone(), ordinality),
+            ("pg_show_all_settings", []) => {
+                return self.view_behind(function, "pg_settings", ordinality.is_some());
+            }
+            _ => {}
         }
         if !super::call::returns_set(function) {
             let value = self.scalar(function, args)?;
@@ -163,16 +167,20 @@ impl Binder<'_, '_> {
         Ok(Rows { node, columns, whole: rows.pop().filter(|_| !is_zip && named.len() < 2) })
     }
 
-    /// The row of `pg_stat_activity` that has this ID, or all for NULL. In PostgreSQL the view reads the function.
-    fn activity(&mut self, pid: Expr, ordinality: Option<Slot>) -> Result<Rows> {
-        let is_unusual = ordinality.is_some()
-            || pid.is_volatile()
-            || self.is_in_stored_text()
-            || self.is_recording();
-        refuse([(is_unusual, "this use of pg_stat_get_activity")])?;
-        let view =
-            Name { schema: Some("pg_catalog".into()), ..Name::unqualified("pg_stat_activity") };
+    /// In PostgreSQL the view reads the function.
+    fn view_behind(&mut self, function: &str, view: &str, is_unusual: bool) -> Result<Rows> {
+        let is_unusual = is_unusual || self.is_in_stored_text() || self.is_recording();
+        refuse([(is_unusual, &format!("this use of {function}"))])?;
+        let view = Name { schema: Some("pg_catalog".into()), ..Name::unqualified(view) };
         let (node, Item { columns, .. }) = self.relation_item(&view, ast::Span::default(), None)?;
+        Ok(Rows { node, columns, whole: None })
+    }
+
+    /// The row of `pg_stat_activity` that has this ID, or all for NULL.
+    fn activity(&mut self, pid: Expr, ordinality: Option<Slot>) -> Result<Rows> {
+        let is_unusual = ordinality.is_some() || pid.is_volatile();
+        let Rows { node, columns, .. } =
+            self.view_behind("pg_stat_get_activity", "pg_stat_activity", is_unusual)?;
         let own = columns.iter().find(|it| it.name == "pid").expect("the view has it").expr.clone();
         let wanted = Expr::apply(
             Op::Coalesce,

@@ -42,6 +42,7 @@ pub(crate) use roster::Whereabouts;
 pub(crate) use statements::{Cost, Costs, StatementKind, StatementTable, add_costs};
 pub use statistics::Statistics;
 pub(crate) use turnstile::Turnstile;
+pub(crate) use usage::DatabaseUsage;
 use usage::UsageTable;
 pub use waits::Waits;
 pub(crate) use waits::{Stopwatch, WaitTable};
@@ -80,7 +81,7 @@ pub struct Engine {
     pub(crate) usage: Arc<UsageTable>,
     slow_ms: AtomicU64,
     pub(crate) audit_log: OnceLock<crate::AuditLog>,
-    workers: Box<[Worker]>,
+    workers: Arc<[Worker]>,
 }
 
 /// What the sessions of one worker share, so that they meet no other thread.

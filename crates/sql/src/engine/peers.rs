@@ -22,8 +22,8 @@ use super::placement::{Advice, Crowd, Placement, Report};
 use super::registry::{Detail, MOVING_TIME, Presence};
 use super::roster::{Roster, Whereabouts};
 use super::{
-    Activity, Costs, Engine, Registry, Signal, StatementKind, StatementTable, UsageTable,
-    WaitTable, Waits, Which,
+    Activity, Costs, DatabaseUsage, Engine, Registry, Signal, StatementKind, StatementTable,
+    UsageTable, WaitTable, Waits, Which, Worker,
 };
 use crate::CancelKey;
 
@@ -66,6 +66,8 @@ pub(crate) enum Question {
     Overdue(Vec<u64>),
     /// It takes the place of `Crowd` from level 3.
     Report,
+    /// From level 3.
+    Databases,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ pub(crate) enum Answer {
     /// `None` for a session that the keeper may have missed.
     Overdue(Vec<Option<bool>>),
     Report(Report),
+    Databases(Vec<(Oid, DatabaseUsage)>),
 }
 
 impl Answer {
@@ -140,6 +143,7 @@ pub(crate) struct Peers {
     pub(super) waits: Arc<WaitTable>,
     statements: Arc<StatementTable>,
     usage: Arc<UsageTable>,
+    workers: Arc<[Worker]>,
     asked: Mutex<Asked>,
     /// How many lives have ended, and when this one learned of the last.
     deaths: Mutex<(usize, Instant)>,
@@ -174,6 +178,7 @@ impl Peers {
             waits: engine.waits.clone(),
             statements: engine.statements.clone(),
             usage: engine.usage.clone(),
+            workers: engine.workers.clone(),
             asked,
             deaths: Mutex::default(),
         });
@@ -375,8 +380,12 @@ impl Peers {
                 Answer::Done
             }
             Question::Usage(database) => Answer::Usage(self.usage.total(database)),
+            Question::Databases => Answer::Databases(self.usage.of_databases(&self.workers)),
             Question::ForgetUsage(database) => {
                 self.usage.forget(database);
+                self.workers
+                    .iter()
+                    .for_each(|it| _ = it.statistics.lock().endings.remove(&database));
                 Answer::Done
             }
             Question::Checkpoint => match self.cache.checkpoint().await {

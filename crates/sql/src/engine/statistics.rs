@@ -1,7 +1,9 @@
 //! Counts of transactions, for the node's metrics.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_values::Oid;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,10 +19,27 @@ pub struct Statistics {
     /// That sum for each element of `latency`.
     #[serde(skip)]
     pub latency_micros: [u64; 32],
+    /// A worker's commits and rollbacks in each database. A sum has none.
+    #[serde(skip)]
+    pub(crate) endings: BTreeMap<Oid, (u64, u64)>,
+}
+
+impl super::Engine {
+    pub(crate) fn count_commit(&self, database: Oid, took: Duration) {
+        let mut statistics = self.worker().statistics.lock();
+        statistics.count_commit(took);
+        statistics.endings.entry(database).or_default().0 += 1;
+    }
+
+    pub(crate) fn count_rollback(&self, database: Oid) {
+        let mut statistics = self.worker().statistics.lock();
+        statistics.rollbacks += 1;
+        statistics.endings.entry(database).or_default().1 += 1;
+    }
 }
 
 impl Statistics {
-    pub(crate) fn count_commit(&mut self, took: Duration) {
+    fn count_commit(&mut self, took: Duration) {
         self.commits += 1;
         self.busy += took;
         let class = took.as_micros().max(1).ilog2() as usize;
@@ -38,6 +57,7 @@ impl Statistics {
             busy: self.busy + other.busy,
             latency: sum(self.latency, other.latency),
             latency_micros: sum(self.latency_micros, other.latency_micros),
+            endings: BTreeMap::new(),
         }
     }
 }

@@ -4,9 +4,28 @@ use baton_model::HashMap;
 use baton_query::Usage;
 use baton_values::Oid;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Worker;
 
 /// Nothing tells it of a drop. So a worker that has counted this many forgets the least used half.
 const MAX_RELATIONS: usize = 20_000;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DatabaseUsage {
+    pub commits: u64,
+    pub rollbacks: u64,
+    /// Of all its tables and indexes.
+    pub rows: Usage,
+}
+
+impl DatabaseUsage {
+    pub fn add(&mut self, other: Self) {
+        self.commits += other.commits;
+        self.rollbacks += other.rollbacks;
+        self.rows.add(other.rows);
+    }
+}
 
 /// By database and relation.
 #[derive(Default)]
@@ -40,6 +59,22 @@ impl UsageTable {
             let counts = worker.0.lock().clone();
             for ((_, relation), usage) in counts.into_iter().filter(|(key, _)| key.0 == database) {
                 sums.entry(relation).or_default().add(usage);
+            }
+        }
+        Vec::from_iter(sums)
+    }
+
+    pub fn of_databases(&self, workers: &[Worker]) -> Vec<(Oid, DatabaseUsage)> {
+        let mut sums = HashMap::<Oid, DatabaseUsage>::default();
+        for (own, worker) in self.0.iter().zip(workers) {
+            let (counts, endings) =
+                (own.0.lock().clone(), worker.statistics.lock().endings.clone());
+            for ((database, _), rows) in counts {
+                sums.entry(database).or_default().rows.add(rows);
+            }
+            for (database, (commits, rollbacks)) in endings {
+                let endings = DatabaseUsage { commits, rollbacks, ..DatabaseUsage::default() };
+                sums.entry(database).or_default().add(endings);
             }
         }
         Vec::from_iter(sums)

@@ -25,6 +25,7 @@ declare_functions! {
     pg_client_encoding() -> Name, Stable;
     getdatabaseencoding() -> Name, Stable;
     pg_is_in_recovery() -> Bool, Volatile;
+    pg_is_wal_replay_paused() -> Bool, Volatile;
     pg_backend_pid() -> Int4, Stable;
     current_query() -> Text, Volatile;
     inet_client_addr() -> Inet, Stable;
@@ -149,6 +150,9 @@ impl Environment {
             "pg_client_encoding" => self.session.settings.borrow().get("client_encoding")?.1.into(),
             "getdatabaseencoding" => "UTF8".into(),
             "pg_is_in_recovery" => false.into(),
+            "pg_is_wal_replay_paused" => {
+                Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is not in progress"))?
+            }
             "pg_backend_pid" => self.notifications.sender.get().into(),
             "current_query" => self.local.handle.activity.lock().query.as_deref().into(),
             "inet_client_addr" => self.local.handle.activity.lock().client.map(|it| it.ip()).into(),

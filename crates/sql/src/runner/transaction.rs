@@ -487,7 +487,7 @@ impl Block {
     /// Rolls back the open transaction, if any, and leaves the status as it is.
     pub fn roll_back(&self) {
         if self.is_open() {
-            self.env.local.engine.worker().statistics.lock().rollbacks += 1;
+            self.env.local.engine.count_rollback(self.env.database.oid);
         }
         self.forget_transaction();
     }
@@ -576,7 +576,7 @@ impl Block {
         env.end();
         self.portals.outlive_transaction();
         env.session.settings.borrow_mut().end_transaction();
-        env.local.engine.worker().statistics.lock().count_commit(open.began.elapsed());
+        env.local.engine.count_commit(env.database.oid, open.began.elapsed());
         Ok(())
     }
 

@@ -163,3 +163,11 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     }
     Ok(())
 }
+
+/// No session uses it.
+pub async fn gssapi(env: &Environment, out: &mut Output) -> Result<()> {
+    for session in env.listed_sessions().await? {
+        row!(out, pid = session.pid);
+    }
+    Ok(())
+}

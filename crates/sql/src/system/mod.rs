@@ -7,6 +7,7 @@ mod blockers;
 mod built_ins;
 mod cluster;
 mod contention;
+mod databases;
 mod definitions;
 mod dependencies;
 mod directory;
@@ -169,6 +170,9 @@ async fn rows_in_parts<'a>(
         "pg_stat_statements" => cluster::statements(env, out).await?,
         "pg_replication_slots" => publications::slots(env, out).await?,
         "pg_stat_replication" => publications::senders(env, out).await?,
+        "pg_stat_gssapi" => cluster::gssapi(env, out).await?,
+        "pg_stat_database" => databases::usage(env, out).await?,
+        "pg_stat_database_conflicts" => databases::conflicts(env, out),
         "pg_settings" => settings::settings(env, out)?,
         name => {
             let shown = env.shown_to(statement).await?;

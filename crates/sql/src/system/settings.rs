@@ -15,6 +15,7 @@ pub fn settings(env: &Environment, out: &mut Output) -> Result<()> {
             _ => value.to_owned(),
         };
         row!(out, name = known.name, setting = in_base_unit(value));
+        set!(out, short_desc = description(known.name));
         set!(out, boot_val = in_base_unit(known.default), vartype = "string");
         set!(out, context = if known.form == Form::ReadOnly { "internal" } else { "user" });
         let initial = settings.initial(known.name).unwrap_or(known.default);
@@ -31,6 +32,11 @@ pub fn settings(env: &Environment, out: &mut Output) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn description(name: &str) -> &'static str {
+    let mut lines = include_str!("settings.txt").lines().filter_map(|line| line.split_once(' '));
+    lines.find(|line| line.0 == name).map_or("It is there for PostgreSQL's clients.", |line| line.1)
 }
 
 fn integer(out: &mut Output, unit: Option<&str>, max: u32) {

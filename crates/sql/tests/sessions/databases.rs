@@ -200,3 +200,21 @@ fn each_database_folds_case_its_own_way() {
         }
     });
 }
+
+#[test]
+fn each_databases_transactions_and_rows_are_counted_on_all_nodes() {
+    crate::across_nodes::with_two(1, async |nodes, admin, _| {
+        admin.run("CREATE DATABASE shop").await;
+        let mut sessions = [nodes[1].connect_to("shop").await, nodes[2].connect_to("shop").await];
+        sessions[0].run("CREATE TABLE t (k int)").await;
+        sessions[0].run("SELECT pg_stat_reset()").await;
+        for session in &mut sessions {
+            session.run("INSERT INTO t VALUES (1), (2), (3)").await;
+            assert_eq!(session.ask("SELECT 1 / (k - k) FROM t").await, "ERROR:  22012");
+        }
+        let counts = "SELECT numbackends, xact_commit, xact_rollback, tup_inserted
+            FROM pg_stat_database WHERE datname = 'shop'";
+        // The reset's own commit comes after it.
+        assert_eq!(admin.ask(counts).await, "2|3|2|6, SELECT 1");
+    });
+}

@@ -148,6 +148,7 @@ scripts!(
     bulk_inserts,
     calls,
     catalog_contents,
+    catalogs_of_tools,
     code_and_roles,
     char_order,
     composite_types,

@@ -115,7 +115,7 @@ fn a_column_that_is_never_filled_cannot_be_named() {
             "SELECT hits FROM pg_statio_user_indexes i(a, b, c, d, e, f, hits)",
             "SELECT shared_blks_hit FROM (SELECT * FROM pg_stat_statements) s",
             "WITH t AS (TABLE pg_stat_user_tables) SELECT max(n_mod_since_analyze) FROM t",
-            "CREATE VIEW help AS SELECT short_desc FROM pg_settings",
+            "CREATE VIEW help AS SELECT extra_desc FROM pg_settings",
         ] {
             assert!(session.ask(sql).await.starts_with("ERROR:  0A000"), "{sql}");
         }

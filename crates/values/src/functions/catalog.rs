@@ -67,7 +67,67 @@ fn register_partitions(r: &mut Registry) {
     });
 }
 
+/// Takes a role's name off the front of an `aclitem`. No name stands for every role.
+fn take_role(c: &Call<'_>, rest: &mut &str) -> crate::Result<Value> {
+    let mut is_quoted = false;
+    let ends = |char| {
+        is_quoted ^= char == '"';
+        !is_quoted && char == '='
+    };
+    let name;
+    (name, *rest) = rest.split_at(rest.find(ends).unwrap_or(rest.len()));
+    Ok(match name {
+        "" => 0,
+        _ if name.starts_with('"') => c.cx.object_oid(Type::RegRole, name)?,
+        _ => c.cx.object_oid(Type::RegRole, &format!("\"{name}\""))?,
+    }
+    .into())
+}
+
+/// A row for each privilege in an item such as `ann=r*w/bob`.
+fn explode(c: &Call<'_>, item: &str) -> crate::Result<Vec<[Value; 4]>> {
+    const LETTERS: &str = "arwdDxtXUCTc";
+    const NAMES: &str = "INSERT SELECT UPDATE DELETE TRUNCATE REFERENCES TRIGGER EXECUTE USAGE \
+        CREATE TEMPORARY CONNECT";
+    let mut rest = item;
+    let grantee = take_role(c, &mut rest)?;
+    let parts = rest.strip_prefix('=').and_then(|it| it.split_once('/'));
+    let is_known = |letters: &str| letters.chars().all(|it| it == '*' || LETTERS.contains(it));
+    let Some((letters, mut grantor)) = parts.filter(|it| is_known(it.0) && !it.1.is_empty()) else {
+        let message = format!("invalid input syntax for type aclitem: \"{item}\"");
+        return Err(crate::SqlError::new(crate::SqlState::INVALID_TEXT_REPRESENTATION, message));
+    };
+    let grantor = take_role(c, &mut grantor)?;
+    let row = |(letter, name): (char, &str)| {
+        let is_grantable = letters.split_once(letter)?.1.starts_with('*');
+        Some([grantor.clone(), grantee.clone(), name.into(), is_grantable.into()])
+    };
+    Ok(LETTERS.chars().zip(NAMES.split(' ')).filter_map(row).collect())
+}
+
+fn register_privileges(r: &mut Registry) {
+    let columns = [
+        ("grantor", Oid),
+        ("grantee", Oid),
+        ("privilege_type", Text),
+        ("is_grantable", Type::Bool),
+    ];
+    add_rows(r, "aclexplode", &[Type::Array(Type::AclItem.oid())], columns, |c| {
+        let mut rows = Vec::new();
+        for item in &c.array(0).items {
+            if item.is_null() {
+                let message = "ACL arrays must not contain null values";
+                return Err(crate::SqlError::new(crate::SqlState::NULL_VALUE_NOT_ALLOWED, message));
+            }
+            crate::meter::spend_bytes(1024 + item.as_str().len());
+            rows.extend(explode(c, item.as_str())?);
+        }
+        Ok(rows)
+    });
+}
+
 pub fn register(r: &mut Registry) {
+    register_privileges(r);
     r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
     register_partitions(r);
     add_rows(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {
