@@ -29,6 +29,7 @@ The ordinary log drops lines without a word, and the log-ins after a failover wo
 To make each statement wait for the file would put a second disk into every commit.
 
 A session's own node writes the entry, also for forwarded work. The guest knows no client, and to send that along would cost every errand.
+At first only the client's own statements were entered. But the body of a `DO` is a constant, so a role could read any of its tables and leave only `DO $1`. Now each query within code adds the tables that it names.
 
 A resumed session's settings come from its client, who could leave `log_statement` out. So the level that the operator has set is read from the directory whenever a session enters a node, and no setting lowers it.
 PostgreSQL's `mod` passes over `SELECT pay(...)`, which is a common form of payment. Here the plan says whether a query may write.

@@ -1,6 +1,7 @@
 //! The audit log: who has logged in, what was denied, and the statements that `log_statement` asks for.
 //!
 //! A session's own node writes its entries, also for work that it forwards, since only that knows the client.
+//! A guest adds only the tables that routines use there, under the session's process ID.
 //! A statement is entered before it runs, so nothing that its client does later can keep it out. It is
 //! entered as its [`Outline`], which has no constants.
 
@@ -8,6 +9,7 @@ use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use baton_catalog::Relation;
 use baton_syntax::{Command, CopySource, Outline, Statement};
 use baton_values::{Oid, SqlError, SqlState};
 use serde::Serialize;
@@ -197,18 +199,51 @@ impl Environment {
         {
             text = format!("{text}: {}", prepared.source.outline.text);
         }
-        let directory = self.access.directory();
-        let relations = plan.map(|it| it.prepared.relations()).filter(|it| !it.is_empty());
-        let name = |it: &baton_catalog::Relation| {
-            format!("{}.{}", directory.schema_name(it.schema), it.name)
-        };
         self.audit(AuditEntry {
             event: "statement",
             statement: Some(&text),
-            relations: relations.map(|all| all.iter().map(name).collect()),
+            relations: plan.and_then(|it| self.names_in(it)),
             forwarded: is_forwarded.then_some(true),
             ..AuditEntry::default()
         });
+    }
+
+    fn names_in(&self, plan: &Plan) -> Option<Vec<String>> {
+        let (directory, relations) = (self.access.directory(), plan.prepared.relations());
+        let name = |it: &Relation| format!("{}.{}", directory.schema_name(it.schema), it.name);
+        (!relations.is_empty()).then(|| relations.iter().map(name).collect())
+    }
+
+    /// Call this before any query runs. The text of a `DO` is a constant, and so would show nothing.
+    #[inline]
+    pub fn audit_if_nested(&self, plan: &Plan) {
+        if self.frames.are_any_open() && self.audited_within() >= Audited::Changes {
+            self.enter_nested(plan);
+        }
+    }
+
+    /// A guest has only the session's setting.
+    #[inline]
+    fn audited_within(&self) -> Audited {
+        let least = self.local.auditing.least.get().unwrap_or_default();
+        least.max(self.session.settings.borrow().current.audited)
+    }
+
+    /// Whether a guest would enter all that this node would.
+    pub fn is_audit_portable(&self) -> bool {
+        let audited = self.audited_within();
+        audited < Audited::Changes || audited == self.session.settings.borrow().current.audited
+    }
+
+    #[cold]
+    fn enter_nested(&self, plan: &Plan) {
+        let writes = plan.prepared.may_write();
+        if let Some(names) = self.names_in(plan)
+            && (writes || self.audited_within() == Audited::Everything)
+        {
+            let event = if writes { "nested write" } else { "nested read" };
+            self.audit(AuditEntry { event, relations: Some(names), ..AuditEntry::default() });
+        }
     }
 
     /// Call this with each error that ends a client's statement.
@@ -232,12 +267,13 @@ impl Environment {
 
     /// Adds who the session is.
     fn audit(&self, entry: AuditEntry<'_>) {
-        let (user, client) = {
+        let (user, client, pid) = {
             let activity = self.local.handle.activity.lock();
-            (activity.role, activity.client)
+            (activity.role, activity.client, activity.pid)
         };
-        let (directory, role) =
+        let (directory, chosen) =
             (self.access.directory(), self.session.settings.borrow().current.viewpoint.role);
+        let role = if self.access.is_acting() { self.access.role() } else { chosen };
         // A role that has been dropped keeps its sessions.
         let name = |oid| directory.role(oid).map_or_else(|| oid.to_string(), |it| it.name.clone());
         let (user, role) = (name(user), name(role));
@@ -247,15 +283,18 @@ impl Environment {
             database: Some(&self.database.name),
             client,
             via: self.local.auditing.via.get(),
-            pid: Some(self.local.handle.key.pid),
+            pid: Some(pid),
             ..entry
         };
         match self.local.engine.audit_log.get() {
             Some(AuditLog(write)) => write(&entry),
             None => {
-                let AuditEntry { database, pid, statement, .. } = entry;
+                let AuditEntry { event, database, statement, relations, .. } = entry;
                 let client = client.map(tracing::field::display);
-                tracing::info!(user, role, database, client, pid, statement, "runs a statement");
+                let relations = relations.map(|names| names.join(", "));
+                tracing::info!(
+                    event, user, role, database, client, pid, statement, relations, "audit"
+                );
             }
         }
     }

@@ -112,3 +112,22 @@ fn the_setting_waits_for_nodes_that_know_it() {
         }
     });
 }
+
+#[test]
+fn code_hides_no_table_that_it_reads_or_writes() {
+    tell(async |stage| {
+        let mut client = clerk(stage, "all").await;
+        let who = whose(stage, &mut client).await;
+        for (body, event) in [
+            ("PERFORM invoice FROM paid;", "nested read"),
+            ("IF EXISTS (SELECT FROM paid) THEN END IF;", "nested read"),
+            ("EXECUTE 'SELECT invoice FROM paid';", "nested read"),
+            ("OPEN c FOR SELECT invoice FROM paid; CLOSE c;", "nested read"),
+            ("INSERT INTO paid VALUES (1, 'sesame');", "nested write"),
+        ] {
+            let block = format!("DO $$ DECLARE c refcursor; BEGIN {body} END $$");
+            assert_eq!(client.say(&block).await, "C Z(I)", "{body}");
+            assert_eq!(take(stage, &[event, &who, "public.paid"]).len(), 1, "{body}");
+        }
+    });
+}

@@ -178,6 +178,7 @@ impl Plan {
             Box::pin(self.require_temporary_targets(env)).await?;
         }
         self.prepared.require_privileges()?;
+        env.audit_if_nested(self);
         // DDL may have come between the making of a parameter and this run.
         if env.access.has_changes() {
             let mut typed = params.iter().zip(self.prepared.parameters());

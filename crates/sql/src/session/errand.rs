@@ -191,6 +191,7 @@ impl Conversation<'_> {
             && (self.link.notes.is_none() || self.link.is_at_note() && self.link.is_rest_kept())
             && self.link.replies.withheld.is_confirmed()
             && self.runner.env.connection.may_send_errands()
+            && self.runner.env.is_audit_portable()
             // On another node, the name of a temporary table could find a permanent one.
             && (!self.runner.env.access.may_see_temporary()
                 || baton_host::planted!("temporary-table-in-an-errand"))

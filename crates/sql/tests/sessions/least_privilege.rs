@@ -132,3 +132,43 @@ fn a_barrier_lets_a_key_through_but_no_column_that_can_fail() {
         assert_eq!(session.ask("SELECT id FROM shown WHERE digits > 0").await, "1, SELECT 1");
     });
 }
+
+#[test]
+fn a_guest_enters_the_tables_that_a_forwarded_routine_writes() {
+    with_two(1, async |nodes, admin, _| {
+        let entries = std::sync::Arc::new(std::sync::Mutex::new(Vec::new()));
+        for node in nodes {
+            let entries = entries.clone();
+            node.engine.audit_to(baton_sql::AuditLog(std::sync::Arc::new(move |entry| {
+                if entry.event == "nested write" && entry.user == Some("guest") {
+                    entries.lock().unwrap().push((entry.pid.unwrap(), entry.relations.clone()));
+                }
+            })));
+        }
+        admin.run(ACCOUNTS).await;
+        admin
+            .run(
+                "GRANT ALL ON accounts TO guest; ALTER ROLE guest SET log_statement = 'mod';
+                CREATE FUNCTION pay(k int) RETURNS int LANGUAGE sql AS $$
+                    UPDATE accounts SET v = v + 1 WHERE bank = 'north' AND id = k RETURNING 1 $$",
+            )
+            .await;
+        let mut guests = [guest(&nodes[1]).await, guest(&nodes[2]).await];
+        make_hot(&mut guests, || pipeline(&["SELECT pay(1)"])).await;
+        let before = errands_committed();
+        let work = async |session: &mut Connection| {
+            let pid = session.ask("SELECT pg_backend_pid()").await;
+            let pid: i32 = pid.split(',').next().unwrap().parse().unwrap();
+            entries.lock().unwrap().retain(|it| it.0 != pid);
+            for _ in 0..300 {
+                session.send(pipeline(&["SELECT pay(1)"]));
+                assert_eq!(session.answer().await, "1, SELECT 1");
+            }
+            let own = (pid, Some(vec!["public.accounts".to_owned()]));
+            assert!(entries.lock().unwrap().iter().filter(|it| **it == own).count() >= 300);
+        };
+        let [a, b] = &mut guests;
+        join(work(a), work(b)).await;
+        assert!(errands_committed() >= before + 300);
+    });
+}
