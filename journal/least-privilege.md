@@ -22,7 +22,7 @@ One wrong guess: `SELECT id, secret ... GROUP BY id` got `42803`, since a withhe
 ## Who may hold a lock
 
 A `GRANT` by a role with no grant option only warns, so it must not hold the table's lock until its transaction ends. It takes none. For the same reason a role's
-admin doesn't lock the directory. Its grant is postponed to its commit, which fails if another transaction has closed a cycle meanwhile. `CREATEROLE` is close to a superuser in
+admin doesn't lock the directory. Its grant is postponed to its commit, which fails if another transaction has closed a cycle or [taken its right](bugs/revoked-admin-comes-back.md) meanwhile. `CREATEROLE` is close to a superuser in
 PostgreSQL 15, and does take that lock.
 
 ## Barriers

@@ -8,6 +8,7 @@
 //! take back like any other, and are laid over what the transaction reads. They are stored when it
 //! next takes the directory's lock, which is at its commit at the latest. That record never commits.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_values::{Oid, Result, sql_error};
@@ -15,7 +16,7 @@ use baton_values::{Oid, Result, sql_error};
 use crate::store::{self, Store};
 use crate::{
     Access, AclItem, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum,
-    Membership, OrSqlError, Privileges, Schema, ScramVerifier,
+    Membership, OrSqlError, Privileges, Role, Schema, ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
@@ -53,16 +54,18 @@ impl Postponed {
         directory.overloaded.extend(self.overloaded);
     }
 
-    /// Another transaction may have granted the member to the group meanwhile.
-    fn require_no_cycle(&self, directory: &Directory) -> Result<()> {
-        let mut settled = BTreeSet::new();
-        for change in self.roles.iter().rev() {
-            if let &RoleChange::Membership { member, group, terms } = change
-                && settled.insert((member, group))
-                && terms.is_some()
-            {
-                directory.require_no_cycle(group, member)?;
+    /// Other transactions may have taken an admin's right meanwhile, or granted the member to the group.
+    fn require_valid_memberships(&self, stored: &Directory) -> Result<()> {
+        let mut directory = Cow::Borrowed(stored);
+        for change in &self.roles {
+            let &RoleChange::Membership { member, group, terms, admin, .. } = change else {
+                continue;
+            };
+            if directory.has(group) {
+                directory.require_right_to_grant(admin, group)?;
+                terms.map_or(Ok(()), |_| directory.require_no_cycle(group, member))?;
             }
+            change.apply_to_directory(directory.to_mut());
         }
         Ok(())
     }
@@ -99,6 +102,10 @@ pub enum RoleChange {
         member: Oid,
         group: Oid,
         terms: Option<Membership>,
+        /// It only changes the terms, and so brings back no membership that has been revoked meanwhile.
+        was_member: bool,
+        /// The role that makes the change.
+        admin: Oid,
     },
 }
 
@@ -118,10 +125,13 @@ impl RoleChange {
                 }
                 directory.settings.extend((!settings.is_empty()).then_some((*scope, settings)));
             }
-            // One that would close a cycle fails later, in `require_no_cycle`.
-            &Self::Membership { member, group, terms } => {
+            // One that would close a cycle fails later, in `require_valid_memberships`.
+            &Self::Membership { member, group, terms, was_member, .. } => {
                 if terms.is_none() || directory.has(group) && !directory.is_member(group, member) {
-                    let found = directory.roles.iter_mut().filter(|it| it.oid == member);
+                    let is_it = |it: &&mut Role| {
+                        it.oid == member && (!was_member || it.member_of.contains(&group))
+                    };
+                    let found = directory.roles.iter_mut().filter(is_it);
                     found.for_each(|role| role.set_membership(group, terms));
                 }
             }
@@ -236,13 +246,13 @@ impl Access {
             return Ok(());
         }
         changes.roles.iter().try_for_each(|change| change.require_room(&directory))?;
-        changes.require_no_cycle(&directory)?;
         let privileges = self.default_privileges().await?;
         store.delete(&store.postponed_key().expect("it has an ID")).await?;
         if privileges != self.default_privileges().await? {
             store.put(store::DEFAULT_PRIVILEGES_KEY, &privileges).await?;
         }
         let stored = store.directory().await?;
+        changes.require_valid_memberships(&stored)?;
         if stored != directory.without_temporary() {
             self.store_directory(&stored, &directory).await?;
         }

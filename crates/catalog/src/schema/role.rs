@@ -195,6 +195,19 @@ impl Directory {
         self.reaches(role, false, |found| found == group)
     }
 
+    /// Fails unless `role` may choose the members of `group`.
+    pub fn require_right_to_grant(&self, role: Oid, group: Oid) -> Result<()> {
+        let name = self.role(group).map_or("", |it| &it.name);
+        let message = if self.is_superuser(group) && !self.is_superuser(role) {
+            "permission denied to grant or revoke a superuser".to_owned()
+        } else if self.manages_roles(role) || self.is_admin(role, group) {
+            return Ok(());
+        } else {
+            format!("must have admin option on role \"{name}\"")
+        };
+        Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"))
+    }
+
     /// Fails if `group` can't be granted to `member`.
     pub fn require_no_cycle(&self, group: Oid, member: Oid) -> Result<()> {
         match (self.role(group), self.role(member)) {

@@ -332,10 +332,12 @@ oneof! {
             #[prost(bool, tag = 4)] revoke: bool,
             #[prost(uint32, tag = 5)] options: u32,
         }
-        4 => Member [RoleChange::Membership { member, group, terms }] {
+        4 => Member [RoleChange::Membership { member, group, terms, was_member, admin }] {
             #[prost(uint32, tag = 1)] member: u32,
             #[prost(uint32, tag = 2)] group: u32,
             #[prost(message, optional, tag = 3)] terms: Option<StoredMembership>,
+            #[prost(bool, tag = 4)] was_member: bool,
+            #[prost(uint32, tag = 5)] admin: u32,
         }
     }
 }

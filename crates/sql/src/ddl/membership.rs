@@ -32,7 +32,7 @@ pub(super) async fn change(
         env.pace().await?;
         let find = || {
             let pair = [role::resolve(env, group)?, role::resolve(env, member)?];
-            require_right_to_grant(env, pair[0], group).map(|()| pair)
+            env.access.directory().require_right_to_grant(env.access.role(), pair[0]).map(|()| pair)
         };
         let lock = async |pair: &[Oid; 2]| match is_manager(env) {
             true => env.access.lock_directory().await,
@@ -46,7 +46,10 @@ pub(super) async fn change(
             terms.map_or(Ok(()), |_| env.access.directory().require_no_cycle(group, member))?;
             role::change(env, member, |role| role.set_membership(group, terms)).await?;
         } else {
-            env.access.change_role(RoleChange::Membership { member, group, terms }).await?;
+            let (directory, admin) = (env.access.directory(), env.access.role());
+            let was_member = directory.role(member).is_some_and(|it| it.member_of.contains(&group));
+            let change = RoleChange::Membership { member, group, terms, was_member, admin };
+            env.access.change_role(change).await?;
         }
     }
     Ok(())
@@ -54,17 +57,6 @@ pub(super) async fn change(
 
 fn is_manager(env: &Env) -> bool {
     env.access.directory().manages_roles(env.access.role())
-}
-
-fn require_right_to_grant(env: &Env, group: Oid, name: &str) -> Result<()> {
-    let directory = env.access.directory();
-    if directory.is_superuser(group) {
-        env.require_superuser("grant or revoke a superuser")
-    } else if is_manager(env) || directory.is_admin(env.access.role(), group) {
-        Ok(())
-    } else {
-        Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must have admin option on role \"{name}\""))
-    }
 }
 
 /// `None` if nothing changes.

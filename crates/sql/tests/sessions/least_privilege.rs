@@ -172,3 +172,23 @@ fn a_guest_enters_the_tables_that_a_forwarded_routine_writes() {
         assert!(errands_committed() >= before + 300);
     });
 }
+
+#[test]
+fn an_admins_open_transaction_undoes_no_revocation() {
+    for (change, revoked, outcome) in [
+        ("REVOKE ADMIN OPTION FOR team FROM guest", "guest", DENIED),
+        ("GRANT team TO friend", "guest", DENIED),
+        ("REVOKE ADMIN OPTION FOR team FROM other", "other", "COMMIT"),
+    ] {
+        with_two(1, async move |nodes, admin, _| {
+            admin.run("CREATE USER guest; CREATE ROLE other; CREATE ROLE friend").await;
+            admin.run("CREATE ROLE team ADMIN guest, other").await;
+            let mut guest = guest(&nodes[1]).await;
+            guest.run(&format!("BEGIN; {change}")).await;
+            admin.run(&format!("REVOKE team FROM {revoked}")).await;
+            assert_eq!(guest.ask("COMMIT").await, outcome, "{change}");
+            let members = "SELECT count(*) FROM pg_auth_members WHERE roleid = 'team'::regrole";
+            assert_eq!(admin.ask(members).await, "1, SELECT 1", "{change}");
+        });
+    }
+}
