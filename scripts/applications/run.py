@@ -116,7 +116,8 @@ def with_quoted_values(script: Path, folder: Path) -> Path:
 
 def measure(servers: Servers, target: str, folder: Path, options: argparse.Namespace) -> Result:
     ports, kills = servers.ports[target], options.kill and target == "proxy"
-    words = f"""-n -M {options.protocol} -P 1 -T {options.seconds} --max-tries=10
+    # Seeded by the time, two programs that start together now and then draw the same keys.
+    words = f"""-n -M {options.protocol} -P 1 -T {options.seconds} --max-tries=10 --random-seed=rand
         -c {options.clients // len(ports)} -j {max(3, CORES // 4) // len(ports)}"""
     command = [tool("pgbench"), *words.split()]
     for script in folder.glob("*@*.sql"):
