@@ -12,7 +12,6 @@ use baton_tree::{Node, Tree};
 use smallvec::SmallVec;
 
 use crate::Result;
-use crate::commit::knowledge::LATEST;
 use crate::database::NodeState;
 use crate::row::cell::Step;
 use crate::row::sealing::Loading;
@@ -214,7 +213,7 @@ impl Writes {
             node.sweeper.after_commit(self, at);
             return Ok(());
         }
-        let (forest, horizon) = (node.forest(), node.horizon.get());
+        let forest = node.forest();
         let (spans, lingers) = self.into_parts();
         for span in spans {
             let block = match lingers.iter().find(|linger| linger.id() == span.leaf) {
@@ -225,9 +224,7 @@ impl Writes {
             if let Some(mut leaf) =
                 block.and_then(|block| forest.as_leaf(span.tree, block, &span.start))
             {
-                node.revise(&mut leaf, &span, |cell| {
-                    cell.tidy(|xid| node.standing(xid, LATEST), horizon)
-                })?;
+                node.tidy_here(&mut leaf, &span)?;
                 finished = span.ends_within(&leaf);
             }
             if span.deletes {

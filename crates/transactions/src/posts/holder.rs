@@ -200,12 +200,6 @@ impl NodeState {
         })
     }
 
-    /// Tidies some cells of a pinned leaf, by what this node knows without asking.
-    fn tidy_here(&self, leaf: &mut LeafMut<'_>, span: &Span) -> Result<()> {
-        let horizon = self.horizon.get();
-        self.revise(leaf, span, |cell| cell.tidy(|xid| self.standing(xid, LATEST), horizon))
-    }
-
     /// Stamps or removes what a transaction has posted here. Leaves that are not at hand are left to
     /// the sweeper.
     pub(crate) fn clean_up_posts(self: &Arc<Self>, ending: Ending) {

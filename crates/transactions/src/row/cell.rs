@@ -219,6 +219,21 @@ pub fn newest_writer(cell: &[u8]) -> Option<Xid> {
     input.byte().filter(|tag| tag & (LOCKER | STAMPED) == 0).and(input.fixed()).map(Xid)
 }
 
+/// The same if that is its only intent, and its value is whole. Such a cell takes a [`stamp`].
+pub fn lone_writer(cell: &[u8]) -> Option<Xid> {
+    let mut input = Input(cell);
+    let xid = input.byte().filter(|tag| tag & !7 == WHOLE).and(input.fixed())?;
+    input.number().and(input.bytes())?;
+    input.byte().is_none_or(|below| below & (LOCKER | STAMPED) == STAMPED).then_some(Xid(xid))
+}
+
+/// The bytes that take the place of a cell's first, to stamp the intent that it begins with.
+pub fn stamp(cell: &[u8], at: Timestamp) -> [u8; 9] {
+    let mut start = [cell[0] | STAMPED; 9];
+    start[1..].copy_from_slice(&at.0.to_le_bytes());
+    start
+}
+
 impl<'a> Cell<'a> {
     pub fn parse(stored: &'a [u8]) -> Result<Self> {
         let (mut cell, mut input) = (Self::default(), Input(stored));

@@ -5,9 +5,9 @@
 use baton_model::Timestamp;
 use baton_tree::{LeafMut, OverflowId, Tree};
 
-use crate::commit::knowledge::Standing;
+use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::NodeState;
-use crate::row::cell::{Author, Cell, Settled, Version};
+use crate::row::cell::{self, Author, Cell, Settled, Version};
 use crate::spans::Span;
 use crate::{Result, Xid};
 
@@ -119,12 +119,38 @@ impl NodeState {
         span: &Span,
         mut edit: impl FnMut(&mut Cell<'_>) -> Litter,
     ) -> Result<()> {
-        let mut encoded = Vec::new();
+        let (mut entries, mut encoded) = (span.entries(leaf).rev(), Vec::new());
+        entries.try_for_each(|at| self.revise_cell(span.tree, leaf, at, &mut edit, &mut encoded))
+    }
+
+    fn revise_cell(
+        &self,
+        tree: Tree,
+        leaf: &mut LeafMut<'_>,
+        index: usize,
+        edit: &mut impl FnMut(&mut Cell<'_>) -> Litter,
+        encoded: &mut Vec<u8>,
+    ) -> Result<()> {
+        if let Some(litter) = revision(leaf.value(index), edit, encoded)?
+            && overwrite(leaf, index, encoded)
+        {
+            self.clear_litter(tree, leaf, &litter);
+        }
+        Ok(())
+    }
+
+    /// Tidies some cells of a pinned leaf, by what this node knows without asking. One that only lacks a
+    /// fresh commit's stamp gets that in place, since its writer has just done the rest.
+    pub fn tidy_here(&self, leaf: &mut LeafMut<'_>, span: &Span) -> Result<()> {
+        let (standing, horizon) = (|xid| self.standing(xid, LATEST), self.horizon.get());
+        let (mut tidy, mut encoded) = (|it: &mut Cell<'_>| it.tidy(standing, horizon), Vec::new());
         for index in span.entries(leaf).rev() {
-            if let Some(litter) = revision(leaf.value(index), &mut edit, &mut encoded)?
-                && overwrite(leaf, index, &encoded)
-            {
-                self.clear_litter(span.tree, leaf, &litter);
+            match cell::lone_writer(leaf.value(index)).map(standing) {
+                Some(Standing::Committed(at)) if at > horizon => {
+                    let stamp = cell::stamp(leaf.value(index), at);
+                    leaf.patch(index, 0, &stamp);
+                }
+                _ => self.revise_cell(span.tree, leaf, index, &mut tidy, &mut encoded)?,
             }
         }
         Ok(())
@@ -163,7 +189,29 @@ mod tests {
     use super::*;
     use crate::RowLock;
     use crate::commit::pipeline::Ticket;
-    use crate::row::cell::Locker;
+    use crate::row::cell::{Body, Kind, Locker, Step};
+
+    #[test]
+    fn a_stamp_in_place_is_what_tidying_gives() {
+        let (mut cell, mut stored, mut tidied) = (Cell::default(), Vec::new(), Vec::new());
+        let intent = |kind, step| {
+            let body = Body::Whole(b"a value that is worth a delta".into());
+            Version { kind, author: Author::Intent(Xid(7)), step: Step(step), body }
+        };
+        for (at, kind) in (5..).map(Timestamp).zip([Kind::Insert, Kind::Update, Kind::Delete]) {
+            cell.push(intent(kind, 300));
+            cell.encode(&mut stored);
+            assert_eq!(cell::lone_writer(&stored), Some(Xid(7)));
+            drop(cell.tidy(|_| Standing::Committed(at), Timestamp(0)));
+            cell.encode(&mut tidied);
+            assert_eq!([&cell::stamp(&stored, at)[..], &stored[9..]].concat(), tidied);
+            assert_eq!(cell::lone_writer(&tidied), None);
+        }
+        cell.push(intent(Kind::Insert, 1));
+        cell.push(intent(Kind::Update, 2));
+        cell.encode(&mut stored);
+        assert_eq!(cell::lone_writer(&stored), None);
+    }
 
     #[test]
     fn a_lock_stays_in_its_row_until_its_commit_is_logged() {
