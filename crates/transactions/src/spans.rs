@@ -230,7 +230,7 @@ impl Writes {
             if span.deletes {
                 node.sweeper.sweep_after(at, [span]);
             } else if !finished {
-                node.sweeper.stamp_when_back(span);
+                node.sweeper.sweep_soon([span]);
             }
         }
         Ok(())

@@ -28,9 +28,6 @@ use crate::{Direction, Error, Result};
 const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
-/// A leaf that has left before its stamps is busy, and may well come back by itself within so many periods
-/// of gossip. If it doesn't, one fetch then serves all the commits since.
-const PERIODS_FOR_STRAYS: usize = 8;
 const CONCURRENT_SWEEPS: usize = 16;
 /// The leaves that a long sweep takes at once, with a small cache and with a large one.
 const LEAVES_AT_ONCE: (usize, usize) = (32, 128);
@@ -40,8 +37,6 @@ pub struct Sweeper {
     max_values: usize,
     /// Spans with intents to be stamped or dropped, which need not wait for a long snapshot.
     spans: Mutex<Spans>,
-    /// Spans that their commits could not stamp, by the period in which they came, the newest first.
-    strays: Mutex<[Spans; PERIODS_FOR_STRAYS]>,
     /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
     rounds: Mutex<VecDeque<(Timestamp, Spans)>>,
     values: Mutex<Values>,
@@ -72,17 +67,13 @@ struct Objects {
 
 impl Sweeper {
     pub fn new(&Config { max_spans, max_values_to_free: max_values, .. }: &Config) -> Self {
-        let (spans, strays, rounds, values, objects, expiring, marks) = Default::default();
-        Self { max_spans, max_values, spans, strays, rounds, values, objects, expiring, marks }
+        let (spans, rounds, values, objects, expiring, marks) = Default::default();
+        Self { max_spans, max_values, spans, rounds, values, objects, expiring, marks }
     }
 
     pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
         let mut waiting = self.spans.lock();
         spans.into_iter().for_each(|span| waiting.add(span, self.max_spans));
-    }
-
-    pub fn stamp_when_back(&self, span: Span) {
-        self.strays.lock()[0].add(span, self.max_spans);
     }
 
     pub fn sweep_after(&self, at: Timestamp, spans: impl IntoIterator<Item = Span>) {
@@ -192,7 +183,6 @@ impl NodeState {
             self.repeat(async || self.mark_littered_trees().await),
             self.repeat(async || self.remove_objects().await),
             self.repeat(async || self.tidy_all(sweeper.take_due_rounds(self.horizon.get())).await),
-            self.repeat(async || self.stamp_strays().await),
             self.repeat(async || {
                 let spans = std::mem::take(&mut *sweeper.spans.lock());
                 self.tidy_all(vec![spans]).await
@@ -206,29 +196,6 @@ impl NodeState {
             baton_host::sleep(self.config.gossip_period).await;
             chore().await?;
         }
-    }
-
-    /// Stamps those whose leaves are here now, and fetches the leaves that have stayed away too long.
-    async fn stamp_strays(&self) -> Result<()> {
-        let (forest, sweeper) = (self.forest(), &self.sweeper);
-        let mut waiting = std::mem::take(&mut *sweeper.strays.lock());
-        waiting.rotate_right(1);
-        let mut due = std::mem::take(&mut waiting[0]);
-        let overdue = BTreeSet::from_iter(due.0.iter().map(|span| span.leaf));
-        let is_due = |span: &mut Span| {
-            overdue.contains(&span.leaf)
-                || forest.holds_leaf(span.tree, &span.start)
-                || baton_host::planted!("stray-leaf-fetched-at-once")
-        };
-        for (period, mut spans) in waiting.into_iter().enumerate().skip(1) {
-            if spans.0.is_empty() {
-                continue;
-            }
-            due.0.extend(spans.0.extract_if(.., is_due));
-            sweeper.strays.lock()[period] = spans;
-            baton_host::yield_now().await;
-        }
-        self.tidy_all(vec![due]).await
     }
 
     async fn free_values(&self) -> Result<()> {

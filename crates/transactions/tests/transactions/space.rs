@@ -432,27 +432,3 @@ fn a_huge_value_is_shown_again_in_a_later_turn_and_its_successor_is_made_once() 
         assert_eq!(calls.await, Ok((vec![false, true], vec![8, 7], HUGE_VALUE)));
     });
 }
-
-#[test]
-fn a_leaf_that_has_left_before_its_stamps_is_fetched_once_for_many_commits() {
-    catches(&["stray-leaf-fetched-at-once"], async |cluster| {
-        let (tree, taker) = (cluster.tree, cluster.client(1).await);
-        let writers = futures::future::join_all((0..4).map(|_| cluster.client(0))).await;
-        for (at, writer) in (3..).zip(&writers) {
-            assert_eq!(writer.insert(at, 0).await, Ok(Inserted::Done));
-        }
-        assert_eq!(taker.set(1, 11).await, WRITTEN);
-        taker.commit().await.unwrap();
-        let keeps_leaf =
-            || taker.call(async move |it| it.database().forest().holds_leaf(tree, &key(3)));
-        for writer in &writers {
-            writer.commit().await.unwrap();
-            sleep(millis(60)).await;
-            assert!(keeps_leaf().await);
-        }
-        sleep(millis(250)).await;
-        let (reader, before) = (cluster.client(2).await, cluster.nodes[2].above.statistics());
-        assert_eq!(reader.scan().await.unwrap().len(), 6);
-        assert_eq!(reader.statistics().questions, before.questions);
-    });
-}
