@@ -28,3 +28,11 @@ The lockers lie among the table locks, since old databases have no spare system 
 A sharer that goes on to update its parent has read the leaf in vain, and waits for it twice. So after one has done that, the next 64 whose leaves are away fetch them for writing.
 
 Each delete, and each `FOR UPDATE`, now reads one more cached cell.
+
+## Measured
+
+In `api` with direct connections to three nodes, blocks sent for each request fell from 0.82 to 0.30 by this change and the sequence's, in one run each on four cores. [The other figures](own-posts.md#measured) are of all changes together.
+
+## How it is tested
+
+Each of rule 28's four planted bugs has a story in `transactions/tests/transactions/blankets.rs`. Of the simulator's workloads, `additions` and `reservable` spread and lift blankets. The usual one seldom does, since it keeps deleting its parents.

@@ -28,10 +28,34 @@ An entry in an index that is not unique needs none, and nor does a lock on a row
 
 ## Measured
 
-`scripts/applications/run.py --targets direct` on 32 cores of a busy host, in three alternating runs. These have all the changes but the last.
+`scripts/applications/run.py --targets direct` on 32 cores, in three alternating runs of 6 s. The host was busy, and single runs of one program differ by up to four times. So the counts are the evidence, and no gain in rate is proved.
+
+All changes but the sequence's, and no blankets, against the commit before:
 
 | | Before, a second | After | Blocks sent each, before | After |
 | --- | --- | --- | --- | --- |
-| `ledger` | 1,381, 1,542, 1,716 | 2,259, 2,444 | 3.4 to 4.6 | 2.9 to 3.2 |
+| `ledger` | 1,381, 1,542, 1,716 | 2,259, 2,444, and one that was not kept | 3.4 to 4.6 | 2.9 to 3.2 |
 | `checkout` | 1,508, 1,592, 2,333 | 1,131, 1,527, 2,033 | 12.5 to 13.7 | 11.0 to 11.6 |
-| `parcels` | 3,428, 3,613, 4,369 | 4,256, 5,616 | 4.3 to 4.6 | 3.0 to 3.1 |
+| `parcels` | 3,428, 3,613, 4,369 | 4,256, 5,616, and one that failed | 4.3 to 4.6 | 3.0 to 3.1 |
+
+All of them, with [blankets](blankets.md), against 0.8.0. The medians' geometric mean is 1.2, where the target is 1.75.
+
+| | 0.8.0, a second | After | Blocks sent each, 0.8.0 | After |
+| --- | --- | --- | --- | --- |
+| `ledger` | 1,496, 2,175, 2,195 | 1,926, 2,396, 2,649 | 4.0 | 2.9 to 3.5 |
+| `checkout` | 1,602, 2,501, 2,611 | 1,705, 2,501, 4,064 | 11.9 to 13.4 | 9.0 to 10.5 |
+| `parcels` | 1,890, 4,279, 7,882 | 5,420, 8,605, and one that failed | 4.4 to 4.8 | 2.8 to 2.9 |
+| `wholesale` | 1,961, 2,883, 4,237 | 3,631, 4,599, 4,637 | 2.9 to 3.8 | 2.5 to 2.7 |
+| `api` | 6,406, 18,853, 21,422 | 15,454, 26,367, 34,741 | 0.78 to 0.87 | 0.32 to 0.35 |
+
+Nothing here should help `wholesale`, so its row shows the noise. The sequence's change has only its story, in which the busiest node stops asking. `ledger` then forwarded only half of its calls, so no node led.
+
+One failed run had a duplicate of a random barcode, and the other's error was not kept, but it had lost about a third of a program's clients. pgbench seeds itself by the microsecond, and of 100 starts of three, some were 1 µs apart. Equal seeds would explain both, and the runner now avoids them. They were not seen directly.
+
+What is left of `checkout` is mostly its random keys in unique indexes. Each needs its leaf, which is elsewhere two times in three.
+
+## Stamps
+
+A commit's stamp now changes nine bytes in place, if the cell has only that intent. It used to parse and encode the cell. The gain has not been counted.
+
+A leaf that has left before its commit is fetched again for the stamp. The commit "Stamp a leaf that has left when it comes back" let it wait for 0.4 s. In two alternating runs on four busy cores, `checkout` sent 10.2 and 10.7 blocks against 10.0 and 11.6, and asked 1.6 questions against 1.2 and 1.4. That shows no gain, so it was taken out.
