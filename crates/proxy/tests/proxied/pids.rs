@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use crate::PASSWORD;
 use crate::raw::{Raw, opening, query, startup};
-use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before, within};
+use crate::stage::{
+    Stage, millis, tell, tell_against, tell_at_the_level_before, tell_in_release, within,
+};
 
 const PID: &str = "SELECT pg_backend_pid()";
 
@@ -249,15 +251,31 @@ fn a_session_from_before_finalize_keeps_its_id_and_is_listed_from_then_on() {
 
 #[test]
 fn one_that_is_on_no_node_during_finalize_does_not_come_back_unlisted() {
-    tell_at_the_level_before(async |stage| {
+    miss_finalize(true, None);
+    let bug = Some("session-without-an-entry-always-comes-back");
+    assert!(std::panic::catch_unwind(|| miss_finalize(true, bug)).is_err());
+}
+
+#[test]
+fn it_does_come_back_if_nobody_has_listed_the_sessions() {
+    miss_finalize(false, None);
+}
+
+fn miss_finalize(is_left_out: bool, bug: Option<&str>) {
+    tell_in_release(-1, 0, bug, async move |stage| {
         let (mut client, _) = stage.worker().await;
         stage.roll().await;
         let pid = client.value(PID).await;
         stage.proxy.machine.pause();
         stage.lose_all_nodes().await;
         stage.finalize().await;
-        assert_eq!(stage.direct().await.names_of(&pid).await, "none");
+        if is_left_out {
+            assert_eq!(stage.direct().await.names_of(&pid).await, "none");
+        }
         stage.proxy.machine.resume();
-        assert_eq!(client.say(PID).await, "E(57P01) closed");
+        match is_left_out {
+            true => assert_eq!(client.say(PID).await, "E(57P01) closed"),
+            false => assert_eq!(client.value(PID).await, pid),
+        }
     });
 }

@@ -74,7 +74,7 @@ pub fn tell_at_the_first_level(story: impl AsyncFn(&Stage) + 'static) {
     tell_in_release(-2, 0, None, story);
 }
 
-fn tell_in_release(
+pub fn tell_in_release(
     ahead: i32,
     seed: u64,
     bug: Option<&str>,

@@ -88,6 +88,8 @@ fn a_cold_start_takes_no_time_back_that_only_a_reader_has_seen() {
     for lists_sessions in [true, false] {
         tell_against(&["rule-27-only-commits-store-their-time"], async move |stage| {
             let mut client = stage.client().await;
+            // A database's first listing commits for another reason too.
+            client.say("SELECT count(*) FROM pg_stat_activity").await;
             stage.cluster.storage.skew_wall_clock(Duration::from_secs(30));
             millis(1000).await;
             let read = "(SELECT min(xact_start) FROM pg_stat_activity)";

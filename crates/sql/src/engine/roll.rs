@@ -4,7 +4,8 @@
 //! A move changes nothing here. The rule is that **a session which a listing has left out never goes on:**
 //!
 //! - One that ends is struck off before its node stops listing it, and is not resumed without its entry.
-//! - One that has no entry, as after a log-in on a full disk, is resumed only while the keepers list it.
+//! - One that has no entry, as after a log-in on a full disk, is resumed only while the keepers list it,
+//!   or if nobody has ever listed the sessions.
 //! - One that is [overdue](super::roster) *lapses*: whoever would leave it out first stores its ending. Until
 //!   somebody does, it may still come back. So time decides only how long it is waited for.
 
@@ -30,6 +31,8 @@ use super::{Activity, Handle, Peers, Whereabouts, Which};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An entry is rewritten no more often, however often its session changes its `application_name`.
 const REWRITE_PERIOD: Duration = Duration::from_secs(1);
+/// No session has this origin. Its ending stands for those of all that have no entry, and that the keepers lack.
+const THE_UNKNOWN: u64 = u64::MAX;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct RollEntry {
@@ -190,9 +193,24 @@ impl Peers {
         Ok(is_own)
     }
 
+    /// Call this before a listing, which may leave out a session that has no entry. Only the first one writes.
+    pub async fn note_listing(self: &Arc<Self>) {
+        let note = async |peers: &Self| match peers.database.has_stored_ending(THE_UNKNOWN).await? {
+            true => Ok(()),
+            false => peers.database.store_endings(&[THE_UNKNOWN]).await,
+        };
+        if self.has_roll() {
+            self.soon(note).await;
+        }
+    }
+
     /// For a session with no entry, which only the keepers have listed since it lost its node.
     async fn has_stayed_listed(self: &Arc<Self>, pid: i32, origin: u64) -> Result<bool> {
-        if !self.has_roll() || planted!("session-without-an-entry-always-comes-back") {
+        // It is listed here before it looks for the first listing's note. So one of the two finds the other.
+        if !self.has_roll()
+            || planted!("session-without-an-entry-always-comes-back")
+            || !self.database.has_stored_ending(THE_UNKNOWN).await?
+        {
             return Ok(true);
         }
         // They may have yet to hear that it has left its last node.

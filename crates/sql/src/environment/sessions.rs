@@ -94,7 +94,9 @@ impl Environment {
     pub async fn listed_sessions(&self) -> Result<Vec<Activity>> {
         if self.listed_sessions.borrow().is_none() || planted!("each-statement-lists-sessions-anew")
         {
-            self.store_transaction_time().await;
+            let (time, listing) =
+                (self.store_transaction_time(), self.service.peers.note_listing());
+            Box::pin(futures::future::join(time, listing)).await;
             let sessions = self.sessions_anywhere(Which::All).await?;
             self.listed_sessions.replace(Some(sessions));
         }
