@@ -110,6 +110,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [The proxy](proxy.md)
 - [The locks of a proxy whose machine is gone](vanished-proxies.md)
 - [Connections that have not proved themselves](strangers.md)
+- [Overload ends by itself](the-door.md)
 - [Signing TLS handshakes on other threads](tls-handshakes.md)
 - [Encrypting the cluster's own traffic](wire-encryption.md)
 - [What a panic costs](panics.md)

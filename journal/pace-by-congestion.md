@@ -46,6 +46,13 @@ An earlier trial paced each link at half its whole round trip, up to 10 ms, and 
 | | Before | After |
 | --- | --- | --- |
 | The longest wait through a kill, at 1,450 a second | 988 ms | 499 |
-| `--stepwise` flat out, on links with no cap | 1,390 a second | 1,430 |
+| The p50 at 100 a second | 34 ms | 32 |
+| Flat out on links with no cap, where the cores are the limit | 5,450 to 5,940 a second | 5,490 to 5,560 |
+| `--stepwise` there | 1,390 | 1,430 |
+| `--stepwise` on 100,000 accounts, three runs of 12 s | 540 to 590 | 600 to 740 |
+| `--payment locking` on those, with 60 clients | 350 to 410 | 350 to 400, and 280 in a run of 5 s |
+| The same with no cap and round trips of 0.2 ms, two runs | 1,060 to 1,100 | 1,070 to 1,140 |
 
-A probe also waits for both workers. So nodes that are short of processor time keep a pace too, if they are on different machines.
+A probe also waits for both workers. So nodes that are short of processor time keep a pace too, if they are on different machines. So do links whose delays vary by several milliseconds.
+
+The scenes `steady`, `slow-link` and `surge` now hold, with a p99 of 169, 460 and 304 ms. None of this has been run on separate machines.

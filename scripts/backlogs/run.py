@@ -102,6 +102,8 @@ def few_questions(rig: Rig) -> Verdict:
         rig.load(8, f"--rate {rate} --mix move=1 --skew 3", skip=2, connections=3, nodes=["node1"])
         for rate in (40, 120)
     )
+    if many.transactions < 2 * few.transactions:
+        raise Failure("the clients could not keep the higher rate")
     more = many.sent["peers"].plus(few.sent["peers"], -1)
     each = (more.packets - more.without_data) / (many.transactions - few.transactions)
     return Verdict(each <= 6, f"each further commit sends {each:.1f} packets to peers", many)

@@ -62,6 +62,7 @@ pub struct Life {
     database: u64,
     circle: RwLock<Circle>,
     congestion: Mutex<Congestion>,
+    has_queue: AtomicBool,
     /// The last view whose handlers have run.
     adopted: watch::Sender<ViewNumber>,
     handlers: Mutex<Option<Handlers>>,
@@ -87,6 +88,7 @@ impl Life {
             database: storage.database(),
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
             congestion: Mutex::default(),
+            has_queue: false.into(),
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),
             log_test_wanted: Notify::new(),
@@ -130,6 +132,11 @@ impl Life {
     /// Whether this node's packets stand in a queue, or would without a long pace.
     pub fn is_congested(&self) -> bool {
         self.storage.pace().get() >= CONGESTED
+    }
+
+    /// Whether they still do so, by the last round of probes.
+    pub fn has_queue(&self) -> bool {
+        self.has_queue.load(Ordering::Relaxed)
     }
 
     /// It is closed when the life ends.
@@ -353,6 +360,7 @@ impl Life {
         let mut congestion = self.congestion.lock();
         learn(&mut congestion);
         self.storage.pace().set(congestion.pace());
+        self.has_queue.store(congestion.has_queue(), Ordering::Relaxed);
     }
 
     pub(crate) fn test_log(&self) {

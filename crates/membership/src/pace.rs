@@ -36,6 +36,7 @@ const SPAN: u32 = 1000;
 pub(crate) struct Congestion {
     links: BTreeMap<LifeId, RoundTrips>,
     pace: Duration,
+    has_queue: bool,
 }
 
 struct RoundTrips {
@@ -73,6 +74,7 @@ impl Congestion {
         // The node's own queue shows on most of its links, and another's on only one.
         let (queue, links) = (queues[(queues.len() - 1) / 2], queues.len() as u32);
         let wanted = if queue < HARMLESS { Duration::ZERO } else { LONGEST.min(queue * GAIN) };
+        self.has_queue = !wanted.is_zero();
         if wanted > self.pace {
             self.pace += (wanted - self.pace) / (RISE * links);
         } else {
@@ -84,8 +86,12 @@ impl Congestion {
     pub fn retain(&mut self, is_member: impl Fn(LifeId) -> bool) {
         self.links.retain(|&peer, _| is_member(peer));
         if self.links.is_empty() {
-            self.pace = Duration::ZERO;
+            *self = Self::default();
         }
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.has_queue
     }
 
     pub fn pace(&self) -> Duration {

@@ -133,7 +133,7 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     socket.reset_on_close(true);
     let proxy = connection.proxied.as_ref().map(|proxied| proxied.key);
     let _listed = proxy.map(|key| watchers.enlist(key, session.number(), socket.clone()));
-    let connection = watch::serve(session, connection, &socket, engine).await;
+    let connection = watch::serve(session, connection, &socket, engine, &pass).await;
     if connection.proxied.is_some() {
         socket.reset_on_close(false);
         Box::pin(connection.part_from_proxy()).await;

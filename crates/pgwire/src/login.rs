@@ -123,6 +123,7 @@ impl Login {
             true => None,
             false => proxy,
         };
+        pass.await_turn(connection, || self.engine.pressure()).await?;
         let credentials = self.engine.credentials(&applicant.user).await?;
         let demand = self.demand(&applicant, &credentials)?;
         attempt.method = Some(demand.method());

@@ -85,9 +85,13 @@ impl Reception {
         };
         match baton_host::timeout(self.config.login_timeout, attempt).await.ok()? {
             Ok(session) => return Some((connection, session)),
-            Err(NoSession::Over) => connection.close().await,
+            Err(NoSession::Over) => {
+                pass.leave_unseated();
+                connection.close().await;
+            }
             Err(NoSession::Refused(error)) => {
                 pass.log_refusal(&error);
+                pass.end_turn();
                 connection.refuse(error).await;
             }
         }

@@ -8,15 +8,18 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_continuity::FromNode;
-use baton_host::{Keepalive, TcpStream};
+use baton_host::{Instant, Keepalive, TcpStream};
 use baton_sql::{Client, Disconnected, Engine, Proxy, Reminders, Reply, Requests, Session};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 
+use crate::Pass;
 use crate::connection::{Ahead, Connection};
 
 /// How long a statement may go on, for a client that has closed only its sending half.
 const GRACE: Duration = Duration::from_secs(1);
+/// A client that hangs up sooner than this after its request has not given up for the wait.
+const NOTICEABLE: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs the session to its end.
@@ -25,10 +28,13 @@ pub async fn serve(
     connection: Connection,
     socket: &TcpStream,
     engine: &Engine,
+    pass: &Pass,
 ) -> Connection {
     let (connection, key) = (RefCell::new(connection), session.key());
+    let deserter = Deserter { engine, pass, queued: Cell::new(None) };
     let cancel_if_abandoned = async {
         hang_up(&connection).await;
+        deserter.report(&connection.borrow());
         loop {
             baton_host::sleep(GRACE).await;
             engine.cancel(key).await;
@@ -36,7 +42,7 @@ pub async fn serve(
     };
     // The session is polled first, so the watch costs nothing unless the session has to wait.
     let expects_flush = Cell::new(false);
-    let mut shared = Shared(&connection, socket, &expects_flush);
+    let mut shared = Shared(&connection, socket, &expects_flush, &deserter);
     let send_held = |cx: &mut Context<'_>| connection.borrow_mut().poll_held_replies(cx);
     {
         let reminding =
@@ -74,8 +80,29 @@ async fn hang_up(connection: &RefCell<Connection>) {
     }
 }
 
+/// Tells the door of a client that gives up on requests which have had to wait for their turn.
+struct Deserter<'d> {
+    engine: &'d Engine,
+    pass: &'d Pass,
+    /// The last of the [`Connection::batches`] that did so, and since when.
+    queued: Cell<Option<(u64, Instant)>>,
+}
+
+impl Deserter<'_> {
+    fn report(&self, connection: &Connection) {
+        if let Some((_, since)) = self
+            .queued
+            .take()
+            .filter(|it| it.0 == connection.batches && it.1.elapsed() >= NOTICEABLE)
+        {
+            self.engine.note_desertion(since.elapsed());
+            self.pass.note_desertion(since);
+        }
+    }
+}
+
 /// The session's share of a connection, and whether it [expects to flush](Client::expect_flush).
-struct Shared<'c>(&'c RefCell<Connection>, &'c TcpStream, &'c Cell<bool>);
+struct Shared<'c>(&'c RefCell<Connection>, &'c TcpStream, &'c Cell<bool>, &'c Deserter<'c>);
 
 impl Client for Shared<'_> {
     fn poll_receive(
@@ -115,6 +142,17 @@ impl Client for Shared<'_> {
 
     fn flush_soon(&mut self) -> bool {
         self.0.borrow_mut().flush_soon()
+    }
+
+    fn has_left(&mut self, cx: &mut Context<'_>, waited: Duration) -> bool {
+        let connection = &mut *self.0.borrow_mut();
+        self.3.queued.set(Some((connection.batches, baton_host::now() - waited)));
+        let has_left = waited >= NOTICEABLE && connection.has_left(cx, waited);
+        if has_left && connection.proxied.is_some() {
+            // The watch has had no time to notice.
+            self.3.report(connection);
+        }
+        has_left
     }
 
     fn expect_flush(&mut self, expects: bool) {

@@ -116,7 +116,11 @@ impl Login<'_> {
         // The client gets these only with a session, since the next node would send them again.
         let (mut last_words, mut asked) = (Vec::new(), 0);
         loop {
-            let (kind, body) = shared.unless_lost(node, link.receive()).await?;
+            // In a storm the node may keep it waiting, and must learn if the client gives up.
+            let heard = shared.unless_lost(node, link.receive());
+            let heard =
+                if asked == 0 { self.client.unless_deserted(heard).await } else { Ok(heard.await) };
+            let (kind, body) = heard.map_err(|gone| Failure::Final(gone.into()))??;
             let is = |step: Authentication| body.starts_with(&(step as u32).to_be_bytes());
             match kind {
                 b'E' => return Err(refusal(&body)),

@@ -14,7 +14,7 @@ use baton_host::{
 };
 use baton_model::LifeId;
 use baton_pgwire::{Arrival, Connection, NoSession, Pass};
-use baton_sql::CancelKey;
+use baton_sql::{CancelKey, Pressure};
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 
@@ -39,6 +39,9 @@ const TIED_PATIENCE: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node goes untold that a client with unanswered requests has hung up.
 const GRACE: Duration = Duration::from_secs(1);
+/// A client that hangs up after waiting this long is probed this often, so that its node hears sooner if it has gone.
+const GIVING_UP: Duration = Duration::from_millis(100);
+const PARTING_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// How long after its last reply a stopping proxy waits at least for a client to show that it has read that.
 const PARTING_SILENCE: Duration = Duration::from_millis(500);
 /// No more is read from a dismissed client once so much is waiting.
@@ -63,6 +66,8 @@ struct Relay<'s> {
     reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
     grace: Option<Fuse<Sleep>>,
+    /// The next probe of a client that seems to have given up.
+    parting_probe: Option<Sleep>,
     /// Since when the client has been waiting for some node to take its session.
     held_since: Option<Instant>,
     /// The move for which its node has been asked to give it back.
@@ -96,6 +101,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
     let log_in = async |client: &mut Connection, arrival, pass: &mut Pass| match arrival {
         Arrival::Startup(startup) => {
             let visit = shared.clients.enter().await;
+            pass.await_turn(client, || Pressure::Low).await?;
             let logged_in = login::relay(&shared, client, socket.peer_addr(), startup).await?;
             pass.take_seat()?;
             client.flush().await?;
@@ -130,6 +136,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         reply: None,
         probe: None,
         grace: None,
+        parting_probe: None,
         held_since: None,
         recalled_for: None,
         farewell: None,
@@ -296,6 +303,16 @@ impl Relay<'_> {
 
     /// A client that has closed only its sending half may still await replies, whose commits need echoes.
     fn is_hang_up_due(&mut self, cx: &mut Context<'_>) -> bool {
+        if self.grace.is_none() && self.session.time_owed(now()).is_some_and(|it| it >= GIVING_UP) {
+            self.parting_probe = Some(sleep(Duration::ZERO));
+        }
+        // One that has closed both halves answers a probe with a reset, which fails the next.
+        if self.parting_probe.take_if(|due| due.poll_unpin(cx).is_ready()).is_some() {
+            self.session.probe();
+            let is_over = self.grace.as_ref().is_some_and(Fuse::is_terminated);
+            self.parting_probe = (!is_over).then(|| sleep(PARTING_PROBE_INTERVAL));
+            cx.waker().wake_by_ref();
+        }
         let grace = self.grace.get_or_insert_with(|| sleep(GRACE).fuse());
         !self.session.is_owed_replies() || grace.is_terminated() || grace.poll_unpin(cx).is_ready()
     }

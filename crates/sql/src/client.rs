@@ -192,6 +192,12 @@ pub trait Client {
     /// While this is set, the session only waits to flush, so replies that it has [held](Self::flush_soon) stay too.
     fn expect_flush(&mut self, _: bool) {}
 
+    /// Whether a client that has waited so long for its turn is known to be gone, without a goodbye. Finding out
+    /// may take a round trip, so ask whenever the task is woken.
+    fn has_left(&mut self, _: &mut Context<'_>, _waited: std::time::Duration) -> bool {
+        false
+    }
+
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
 

@@ -34,7 +34,10 @@ pub use client::{
     TransactionStatus,
 };
 pub use drain::Drain;
-pub use engine::{Attached, Config, Credentials, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
+pub use engine::{
+    Attached, Config, Credentials, Desertions, Engine, Line, Order, Place, Pressure,
+    SLOW_STATEMENT_MS, Statistics, Waits,
+};
 pub use replication::SlotLag;
 pub use requests::Requests;
 pub use session::{

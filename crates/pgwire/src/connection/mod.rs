@@ -190,6 +190,21 @@ impl Connection {
         Poll::Pending
     }
 
+    /// Runs `work` for a client that is logging in, unless that hangs up while it is owed an answer.
+    pub async fn unless_deserted<T>(
+        &mut self,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Disconnected> {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            if self.input.is_empty() && self.poll_read(cx)?.is_ready() {
+                baton_host::rare!("pgwire: a client speaks out of turn during its log-in");
+            }
+            work.as_mut().poll(cx).map(Ok)
+        })
+        .await
+    }
+
     /// The end of the stream can wait behind any amount of pipeline, even in the client's own kernel.
     /// But a closed socket answers data with a reset, which fails the next write. So this sends a
     /// message that is allowed at any time and tells the client nothing new.
@@ -396,6 +411,12 @@ impl Client for Connection {
             self.output = part[..size.saturating_sub(self.earlier_len())].to_vec();
         }
         self.output.truncate(size - self.earlier_len());
+    }
+
+    /// A client that has closed only its sending half takes the probes. Any other answers the first with a reset.
+    fn has_left(&mut self, cx: &mut Context<'_>, _: Duration) -> bool {
+        matches!(self.poll_ahead(cx), Poll::Ready(Ahead::HangUp))
+            && if self.proxied.is_some() { self.is_abandoned() } else { self.probe(cx).is_err() }
     }
 
     fn flush_soon(&mut self) -> bool {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_pgwire::Config;
 
-use crate::raw::{Raw, query};
+use crate::raw::{Raw, query, startup};
 use crate::{PASSWORD, with_server};
 
 #[test]
@@ -61,4 +61,55 @@ fn clients_are_left_only_a_part_of_the_files() {
         (config.max_connections, config.max_strangers)
     };
     assert_eq!([1024, 4096, 65_536].map(fitted), [(448, 64), (3136, 448), (20_000, 4096)]);
+}
+
+/// Clients that send a startup packet, and then nothing.
+async fn dawdlers(address: std::net::SocketAddr, count: usize) -> Vec<Raw> {
+    let dawdle = async |_| {
+        let mut client = Raw::connect(address).await;
+        client.send(&startup("baton")).await;
+        client
+    };
+    futures::future::join_all((0..count).map(dawdle)).await
+}
+
+/// How many of them have been asked for their password 100 ms later.
+async fn asked(clients: &mut [Raw]) -> usize {
+    let is_asked = async |it: &mut Raw| {
+        baton_host::timeout(Duration::from_millis(100), it.receive()).await.is_ok()
+    };
+    futures::future::join_all(clients.iter_mut().map(is_asked))
+        .await
+        .into_iter()
+        .filter(|&it| it)
+        .count()
+}
+
+#[test]
+fn log_ins_are_bounded_only_while_clients_give_up_and_dawdlers_keep_nobody_out() {
+    with_server(Config::default(), async |address| {
+        let mut deserters = dawdlers(address, 100).await;
+        assert_eq!(asked(&mut deserters).await, 100);
+        baton_host::sleep(Duration::from_secs(1)).await;
+        drop(deserters);
+        baton_host::sleep(Duration::from_millis(10)).await;
+
+        let mut crowd = dawdlers(address, 1000).await;
+        assert_eq!(asked(&mut crowd).await, 32);
+        let start = baton_host::now();
+        Raw::session(address).await;
+        assert!(start.elapsed() < Duration::from_millis(300));
+
+        baton_host::sleep(Duration::from_secs(4)).await;
+        assert_eq!(asked(&mut crowd).await, 1000 - 32);
+    });
+}
+
+#[test]
+fn clients_that_leave_to_ask_for_a_password_are_no_storm() {
+    with_server(Config::default(), async |address| {
+        assert_eq!(asked(&mut dawdlers(address, 100).await).await, 100);
+        baton_host::sleep(Duration::from_millis(10)).await;
+        assert_eq!(asked(&mut dawdlers(address, 100).await).await, 100);
+    });
 }

@@ -14,6 +14,7 @@ mod tests;
 mod unanswered;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromNode, FromProxy, Mobility, Note, Resume, encode};
 use baton_host::{Instant, Keepalive, planted, rare};
@@ -272,6 +273,11 @@ impl Session {
 
     pub fn is_owed_replies(&self) -> bool {
         self.is_busy || !self.requests.unanswered.is_empty()
+    }
+
+    /// For how long a client that has not said goodbye has been owed replies.
+    pub fn time_owed(&self, now: Instant) -> Option<Duration> {
+        (self.is_owed_replies() && !self.requests.has_ended).then(|| now - self.waiting_since)
     }
 
     /// Whether the client needs a node now.

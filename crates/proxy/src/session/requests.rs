@@ -37,7 +37,7 @@ pub struct Requests {
     /// An ID that is yet to be echoed, and whether the node may be waiting for that.
     owed: Option<(u64, bool)>,
     /// The node has been sent a `Terminate`, or told that the client is gone.
-    has_ended: bool,
+    pub has_ended: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

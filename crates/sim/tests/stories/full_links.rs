@@ -47,7 +47,7 @@ pub async fn pay(connection: &mut Connection) -> Result<(), Failure> {
 }
 
 /// Has each client pay back to back, and counts the payments.
-async fn pay_until(clients: &mut [Connection], end: Instant) -> u32 {
+pub async fn pay_until(clients: &mut [Connection], end: Instant) -> u32 {
     let paid = Cell::new(0);
     let pay_on = async |client: &mut Connection| {
         while now() < end {

@@ -19,6 +19,7 @@ mod sessions;
 mod sickness;
 mod snapshots;
 mod stage;
+mod storms;
 mod system_area;
 mod times;
 mod transfers;

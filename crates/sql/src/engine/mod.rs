@@ -1,6 +1,8 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
 mod databases;
+mod desertions;
+mod line;
 mod orphans;
 mod peers;
 mod pids;
@@ -26,6 +28,7 @@ use baton_cache::Cache;
 use baton_catalog::{
     Access, Catalog, Directory, FIRST_DATABASE, SUPERUSER, ScramVerifier, to_sql_error,
 };
+use baton_host::Instant;
 use baton_membership::Life;
 use baton_model::{Level, NodeId};
 use baton_spill::MemoryPool;
@@ -34,6 +37,8 @@ use baton_values::{Result, SqlError, SqlState, sql_error};
 use parking_lot::Mutex;
 
 pub(crate) use databases::{OpenDatabase, no_database};
+pub use desertions::Desertions;
+pub use line::{Line, Order, Place};
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{
     Activity, Handle, MOVING_TIME, Phase, Presence, Registry, SHOWN_QUERY_BYTES, Signal, Which,
@@ -58,6 +63,8 @@ pub const SLOW_STATEMENT_MS: u64 = 1000;
 const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
+/// A node whose transactions wait this long to start has more clients than it can serve.
+const LONG_LINE: Duration = Duration::from_millis(250);
 const DECOY_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// How long a leaving node waits for the sessions that it has told to end.
 const TERMINATION_TIME: Duration = Duration::from_secs(2);
@@ -67,6 +74,15 @@ pub struct Config {
     /// Given to the first superuser, if the database is new.
     pub first_password: Option<String>,
     pub spill: baton_spill::Config,
+}
+
+/// How much room a node has for more clients.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pressure {
+    Low,
+    FullLink,
+    /// Another client would only lengthen the others' waits.
+    Overrun,
 }
 
 pub struct Engine {
@@ -81,6 +97,8 @@ pub struct Engine {
     pub(crate) usage: Arc<UsageTable>,
     slow_ms: AtomicU64,
     pub(crate) audit_log: OnceLock<crate::AuditLog>,
+    /// When a transaction last had to wait long for its turn to start.
+    long_line: Mutex<Option<Instant>>,
     workers: Arc<[Worker]>,
 }
 
@@ -127,6 +145,7 @@ impl Engine {
             statements: Arc::default(),
             usage: Arc::default(),
             slow_ms: SLOW_STATEMENT_MS.into(),
+            long_line: Mutex::default(),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
         })
     }
@@ -285,6 +304,27 @@ impl Engine {
     pub async fn blockers(&self) -> Vec<u64> {
         let Some(service) = self.service() else { return Vec::new() };
         service.database.blockers().await.unwrap_or_default()
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        if self.long_line.lock().is_some_and(|seen| seen.elapsed() < LONG_LINE) {
+            Pressure::Overrun
+        } else if self.service().is_some_and(|service| service.life.is_congested()) {
+            Pressure::FullLink
+        } else {
+            Pressure::Low
+        }
+    }
+
+    /// Says that a client of this worker has hung up, so long after its transaction began to wait for its turn.
+    pub fn note_desertion(&self, waited: Duration) {
+        self.worker().turnstile.desertions.note(waited);
+    }
+
+    pub(crate) fn note_wait_to_start(&self, waited: Duration) {
+        if waited >= LONG_LINE {
+            *self.long_line.lock() = Some(baton_host::now());
+        }
     }
 
     pub(crate) fn worker(&self) -> &Worker {

@@ -9,6 +9,7 @@
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
 //! - `proxied` lets a session behind a proxy outlast its node.
 
+mod admission;
 mod ahead;
 mod batch;
 mod copying;
@@ -77,6 +78,8 @@ struct Conversation<'c> {
     link: Link<'c>,
     /// When the client was last given the answer to a stored commit.
     answered_at: Instant,
+    /// Its transaction's, among those under way behind a full link.
+    place: Option<crate::Place>,
 }
 
 impl Session {
@@ -94,7 +97,8 @@ impl Session {
     pub async fn serve(self, client: &mut dyn Client) {
         let runner = &Runner::new(self.env);
         let link = Link::new(runner, client, self.notes);
-        let mut conversation = Conversation { runner, link, answered_at: baton_host::now() };
+        let mut conversation =
+            Conversation { runner, link, answered_at: baton_host::now(), place: None };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(runner.env.supervise(conversing))).await {
@@ -234,6 +238,7 @@ impl Conversation<'_> {
         }
         if block.is_idle() {
             env.local.engine.waits.enter(&env.local.stopwatch, false);
+            self.place = None;
         }
         let shown = match &self.link.notes {
             Some(notes) if notes.carried.untold_loss.is_some() => TransactionStatus::InTransaction,
@@ -410,9 +415,7 @@ impl Conversation<'_> {
             check_signal(env)?;
         }
         if block.is_idle() {
-            env.local.stopwatch.take();
-            let is_alone = env.service.life.is_alone();
-            env.local.engine.worker().turnstile.pass(is_alone).await;
+            self.pass_turnstile().await?;
         }
         Ok(())
     }
