@@ -55,6 +55,6 @@ One transaction of ten million rows took the follower to 36 MB of memory, in a d
 
 ## Not built
 
-The way back needs Baton to publish. Its plan is one stored stream for the cluster, in which a slot is only a position. Decoding the redo was set aside, since that holds byte edits. So was a merge for each slot, which would let a slow reader hold the horizon, and so were timestamps as positions, since a transaction needs many. `--finish` would then make a slot on the target and a progress row on the source, which is why the stream's reader passes over the schema `baton_follow`.
+The way back rests on [Baton's own feed](publishing.md). `--finish` makes a slot on the target and a progress row on the source, which is why the stream's reader passes over the schema `baton_follow`.
 
 `--source-lost`, for promoting a standby, is refused. A standby is better made from the archive, since a logical stream lacks DDL, roles, sequences and `baton_outcome`.

@@ -34,7 +34,7 @@ One transaction of ten million rows, on two nodes with caches of 128 MiB, took a
 ## What is left
 
 - **The rates.** Nobody has timed the cost to writers, the rate of reading or the lag against issue 62's targets.
-- The way back: `baton follow` still refuses Baton as a source. `baton_revision` is there to stand in for `xmin`.
+- `baton follow` from Baton copies each table with one session, and no rights on the database itself, for want of `aclexplode`.
 - Additions on published tables. Record the terms, and have the round apply them to the row as of the last round, in commit order. One that also sets a column must keep the lock.
 - Row filters, column lists, `TABLES IN SCHEMA`, `publish_via_partition_root`, `binary`.
 - `baton check` doesn't mend the feed's trees. Damage to a note loses the slots, and damage to the head stops the feed.

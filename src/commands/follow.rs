@@ -35,6 +35,9 @@ pub struct Options {
     /// Finish even though the schemas have come to differ
     #[arg(long, requires = "finish")]
     accept_schema: bool,
+    /// Finish without keeping the target's changes for a move back
+    #[arg(long, requires = "finish")]
+    no_way_back: bool,
     /// Give the move up, and remove its slot and publication from the source
     #[arg(long, conflicts_with_all = ["compare", "finish"])]
     abandon: bool,
@@ -78,9 +81,11 @@ pub fn run(given: &Options) -> Result<()> {
         }
         Options { check: true, .. } => Goal::Check,
         Options { abandon: true, .. } => Goal::Abandon,
-        Options { finish: true, compare, accept_schema, .. } => {
-            Goal::Finish { compares: compare, accepts_schema: accept_schema }
-        }
+        Options { finish: true, compare, accept_schema, no_way_back, .. } => Goal::Finish {
+            compares: compare,
+            accepts_schema: accept_schema,
+            keeps_way_back: !no_way_back,
+        },
         Options { compare: true, .. } => Goal::Compare,
         _ => Goal::Follow,
     };

@@ -581,5 +581,52 @@ def test_tls_and_passwords_in_files(monkeypatch: pytest.MonkeyPatch, tmp_path: P
 def test_what_is_not_built_is_refused(move: Move) -> None:
     assert "--source-lost is not supported" in move.run("--finish", "--source-lost", status=1)
     assert "the target follows nothing" in move.run("--finish", status=1)
-    move.urls.reverse()
-    assert "Baton can't be followed yet" in move.run(status=1)
+
+
+def test_the_way_back_has_all_that_was_written_since_the_cut_over(
+    move: Move, subscribers: list[Node]
+) -> None:
+    ask(move.source, BOOKS.replace("400000", "1000"), "SELECT setval('ledger_id_seq', 400000)")
+    move.start()
+    assert "--from and --to swapped" in move.run("--finish")
+    back = Move(move.target, move.source, move.log.with_name("back"))
+    try:
+        with repeating(back.source, 3, pay) as payments:
+            eventually(lambda: sum(payments) > 50)
+            back.start()
+            with repeating(back.target, 1, audit):
+                for victims in [subscribers[:1], subscribers]:
+                    restart(subscribers, [node.pid() for node in victims], signal.SIGKILL)
+                    back.start()
+        assert "equal" in back.run("--compare")
+        back.run("--finish")
+    finally:
+        back.kill()
+    assert contents(back.target) == contents(back.source)
+    assert not ask(
+        back.source, "SELECT 1 FROM pg_replication_slots WHERE database = current_database()"
+    )
+    with session(back.target) as db:
+        pay(db)
+
+
+def test_a_cut_over_may_keep_no_way_back(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    move.run("--finish", "--no-way-back")
+    assert not ask(move.target, "SELECT 1 FROM pg_publication")
+
+
+def test_baton_is_copied_and_followed(move: Move) -> None:
+    copy = Move(move.target, move.source, move.log)
+    ask(copy.source, SMALL, "CREATE TABLE loose AS SELECT 1 AS n FROM generate_series(1, 3)")
+    try:
+        copy.start()
+        ask(copy.source, "UPDATE t SET amount = 0 WHERE id < 9", "UPDATE loose SET n = 2")
+        copy.catches_up()
+        ask(copy.source, "ALTER TABLE t ALTER amount TYPE numeric(9, 2) USING 1")
+        assert "rows differ" in copy.run("--finish", status=1)
+        ask(copy.source, f"ALTER PUBLICATION {copy.slot()} SET (publish = 'insert')")
+        assert "has been altered" in copy.run("--compare", status=1)
+    finally:
+        copy.kill()

@@ -73,13 +73,24 @@ const LABELS: &str = "WITH RECURSIVE held(oid) AS (
         ) parts(part) WHERE part >= 10000)
     SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM held JOIN pg_enum e ON e.enumtypid = held.oid";
 
+/// Baton's catalogs have no versions. A table with a column of a user's type counts as holding every enum.
+const VERSIONS_IN_BATON: &str = "baton_revision(c.oid), n.nspname, c.relname, string_agg(a.attname, ' ' ORDER BY a.attnum),
+    CASE WHEN max(a.atttypid) >= 10000 THEN (SELECT string_agg(enumlabel, ' ' ORDER BY enumtypid, enumsortorder) FROM pg_enum) END";
+
 /// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
+    let (is_exact, versions) = match source.is_baton {
+        true => ("false", VERSIONS_IN_BATON.to_owned()),
+        false => (
+            IS_EXACT,
+            format!("n.xmin, c.xmin, string_agg(a.xmin::text, ' ' ORDER BY a.attnum), ({LABELS})"),
+        ),
+    };
     let sql = format!(
         "SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u'
              OR EXISTS (SELECT FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
-                 WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({IS_EXACT})), (
-             SELECT md5(concat_ws(' ', n.xmin, c.xmin, string_agg(a.xmin::text, ' ' ORDER BY a.attnum), ({LABELS})))
+                 WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({is_exact})), (
+             SELECT md5(concat_ws(' ', {versions}))
              FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
          FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
          WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages, c.oid"
@@ -97,10 +108,16 @@ impl Listed {
     /// hours, and the source's clients behind it.
     pub async fn hold(&self, source: &mut Connection) -> Result<bool> {
         let (name, quoted) = (&self.name, literal(&self.name));
-        let sql =
-            format!("LOCK ONLY {name} IN ACCESS SHARE MODE; SELECT pg_relation_filenode({quoted})");
+        // Baton refuses a snapshot that is older than a rewrite, and keeps a table's OID as its file's number.
+        let file = match source.is_baton {
+            true => format!(
+                "{quoted}::regclass::oid WHERE (SELECT count(*) FROM (SELECT FROM ONLY {name} LIMIT 1) t) >= 0"
+            ),
+            false => format!("pg_relation_filenode({quoted})"),
+        };
+        let sql = format!("LOCK ONLY {name} IN ACCESS SHARE MODE; SELECT {file}");
         match source.one(&sql).await {
-            Err(failure) if failure.has_code(&["42P01", "3F000"]) => Ok(false),
+            Err(failure) if failure.has_code(&["42P01", "3F000", "40001"]) => Ok(false),
             ending => ending.map(|[file]| file == self.file),
         }
     }

@@ -105,6 +105,10 @@ async fn job(
     target.run(&format!(
         "DELETE FROM baton_follow.tables WHERE source_oid = {oid}; INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name})"
     )).await?;
+    // Baton's rows have no addresses to split a table by.
+    if source.is_baton {
+        return Ok(Job { listed, table, ranges: 1, ranges_left: 1.into() });
+    }
     let sql =
         format!("SELECT coalesce(pg_relation_size({oid}), 0) / current_setting('block_size')::int");
     let ranges = parse::<u64>(&source.one::<1>(&sql).await?[0])?.div_ceil(RANGE_BLOCKS).max(1);
@@ -249,7 +253,7 @@ impl Copy<'_> {
         }
         let (name, columns, start) =
             (&job.table.name, job.table.written_names(), range * RANGE_BLOCKS);
-        let mut blocks = format!("ctid >= '({start},0)'");
+        let mut blocks = if range == 0 { "true".into() } else { format!("ctid >= '({start},0)'") };
         if range + 1 < job.ranges {
             blocks += &format!(" AND ctid < '({},0)'", start + RANGE_BLOCKS);
         }

@@ -16,7 +16,7 @@ use crate::progress::{Phase, Progress};
 use crate::schema::{self, Stage};
 use crate::source::{self, Snapshot};
 use crate::sql::{IS_USERS, Name, list, literal};
-use crate::{Follower, Goal, Result};
+use crate::{Follower, Goal, Result, back};
 
 /// The source is watched for at least this long.
 const QUIET: Duration = Duration::from_millis(500);
@@ -39,7 +39,7 @@ async fn sequences(source: &mut Connection) -> Result<Vec<String>> {
 
 /// Finds what the stream can't show: DDL, and the rows that DDL has changed.
 async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec<String>> {
-    let Goal::Finish { compares, accepts_schema } = follower.options.goal else {
+    let Goal::Finish { compares, accepts_schema, .. } = follower.options.goal else {
         unreachable!("it is finishing")
     };
     let mut target = follower.target.connect(Purpose::Reading).await?;
@@ -114,6 +114,14 @@ pub async fn finish(
         ending = apply(follower, progress, &standing, None) => return ending,
     };
     let mut target = follower.writer(None).await?;
+    if target.is_baton {
+        match follower.options.goal {
+            Goal::Finish { keeps_way_back: true, .. } => {
+                back::prepare(&follower.reversed()?, progress).await?
+            }
+            _ => source::release(&follower.reversed()?, progress).await?,
+        }
+    }
     target.run("BEGIN").await?;
     (progress.position, progress.phase) = (progress.lock(&mut target).await?, Phase::Finished);
     target.run(&list(&sequences, ";")).await.map_err(|it| it.during("setting the sequences"))?;
@@ -136,10 +144,14 @@ pub async fn tidy(follower: &Follower, progress: &Progress, source: &mut Connect
     if let count @ 1.. = source.run(sql).await? {
         follower.say(format_args!("note: {count} sessions are still connected to the source, and what they write stays there"));
     }
-    follower.say(format_args!(
-        "note: {}, so there is no way back with the target's new writes",
-        crate::NO_WAY_BACK
-    ));
+    let is_baton = follower.target.connect(Purpose::Reading).await?.is_baton;
+    if is_baton && back::open(&follower.reversed()?, progress).await? {
+        follower.say(format_args!(
+            "note: the target keeps its changes in the slot {}, and its updates take locks meanwhile. \
+             To carry them back, run this command with --from and --to swapped. To stop that, add --abandon there",
+            progress.name()
+        ));
+    }
     follower.say("finished: the target has everything, and may take writes");
     Ok(())
 }

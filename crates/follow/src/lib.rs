@@ -1,4 +1,4 @@
-//! `baton follow`: copies a live PostgreSQL database, and keeps the copy up to date until the cut-over.
+//! `baton follow`: copies a live database of PostgreSQL or Baton, and keeps the copy up to date until the cut-over.
 //!
 //! A move goes through the phases of its [progress row](progress): the [schema] is tried and made, the rows are
 //! [copied](copy), the indexes are built, the stream is [applied](apply), and the move is [finished](finish). All that
@@ -13,6 +13,7 @@
 )]
 
 mod apply;
+mod back;
 mod catalog;
 mod client;
 mod compare;
@@ -46,7 +47,6 @@ use self::source::Snapshot;
 use self::sql::list;
 use self::turn::Turns;
 
-const NO_WAY_BACK: &str = "Baton can't be followed yet";
 /// How long a server may be out of reach before it has ever answered, and for a goal that someone waits for.
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const VISITORS_PATIENCE: Duration = Duration::from_secs(60);
@@ -60,11 +60,13 @@ pub enum Goal {
     Finish {
         compares: bool,
         accepts_schema: bool,
+        keeps_way_back: bool,
     },
     /// Removes the slot, the publication and the record of the move.
     Abandon,
 }
 
+#[derive(Clone)]
 pub struct Options {
     pub goal: Goal,
     /// How many sessions of the target work at once.
@@ -146,6 +148,18 @@ impl Follower {
         Ok(())
     }
 
+    /// The same with its sides swapped.
+    fn reversed(&self) -> Result<Self> {
+        let server = |of: &Server, side| Server::new(of.address.clone(), side, self.options.tls);
+        Ok(Self {
+            source: server(&self.target, Side::Source)?,
+            target: server(&self.source, Side::Target)?,
+            options: self.options.clone(),
+            patience: self.patience.clone(),
+            has_resided: false.into(),
+        })
+    }
+
     async fn writer(&self, kept: Option<Connection>) -> Result<Connection> {
         match kept {
             Some(target) => Ok(target),
@@ -156,9 +170,6 @@ impl Follower {
     async fn attempt(&self) -> Result<()> {
         let goal = self.options.goal;
         let mut source = self.source.connect(Purpose::Reading).await?;
-        if source.is_baton {
-            stop!("the source is Baton, and {NO_WAY_BACK}. To move data out of it, use pg_dump");
-        }
         let mut target = self.target.connect(Purpose::Reading).await?;
         self.patience.set(if goal == Goal::Follow { Duration::MAX } else { VISITORS_PATIENCE });
         if matches!(goal, Goal::Check | Goal::Follow) {
@@ -283,6 +294,10 @@ impl Follower {
         turns.reside(5).await?;
         turns.visit().await?;
         source::release(self, progress).await?;
+        if target.is_baton && progress.phase != Phase::Finished {
+            // A cut-over that failed may have prepared the way back.
+            source::release(&self.reversed()?, progress).await?;
+        }
         target.run("DROP SCHEMA baton_follow CASCADE").await?;
         self.conclude("the source has no slot or publication for this target any more. The target keeps its tables")
     }

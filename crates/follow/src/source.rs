@@ -84,8 +84,9 @@ pub async fn version(source: &mut Connection) -> Result<u32> {
 
 /// A text that differs once the publication has been altered or dropped.
 pub async fn publication(source: &mut Connection, progress: &Progress) -> Result<String> {
+    let revision = if source.is_baton { "baton_revision(oid)" } else { "xmin" };
     let sql = format!(
-        "SELECT oid || ' ' || xmin FROM pg_publication WHERE pubname = '{}'",
+        "SELECT oid || ' ' || {revision} FROM pg_publication WHERE pubname = '{}'",
         progress.name()
     );
     Ok(source.rows(&sql).await?.pop().map(|[version]| version).unwrap_or_default())

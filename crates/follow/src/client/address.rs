@@ -8,6 +8,7 @@ use percent_encoding::percent_decode_str;
 use crate::failure::stop;
 use crate::{Failure, Result};
 
+#[derive(Clone)]
 pub struct Address {
     /// Names and ports. A name that starts with a slash is the folder of a Unix socket.
     pub(crate) hosts: Vec<(String, u16)>,

@@ -27,6 +27,8 @@ pub async fn obstacles(source: &mut Connection) -> Result<Vec<String>> {
         ..18 => format!("a.attgenerated <> '' AND c.relreplident <> 'f' AND {in_identity}"),
         _ => "a.attgenerated = 'v' AND c.relreplident = 'f'".into(),
     };
+    // Baton sends the whole old row of a table that has no usable identity.
+    let needs_identity = !source.is_baton;
     let queries = [
         "SELECT 'the source needs wal_level = logical, which takes a restart' WHERE current_setting('wal_level') <> 'logical'".into(),
         "SELECT 'the source is a standby: follow its primary' WHERE pg_is_in_recovery()".into(),
@@ -36,11 +38,11 @@ pub async fn obstacles(source: &mut Connection) -> Result<Vec<String>> {
         format!(
             "SELECT format('%s has no replica identity, so its updates would fail once it is published. Give it a primary key, \
                  or run on the source: ALTER TABLE %1$s REPLICA IDENTITY FULL', c.oid::regclass)
-             {tables} AND c.relpersistence = 'p' AND c.relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL"
+             {tables} AND {needs_identity} AND c.relpersistence = 'p' AND c.relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL"
         ),
         format!(
             "SELECT format('%s has a generated column in its replica identity, which the source would not send. \
-                 Choose another REPLICA IDENTITY', c.oid::regclass) {tables} AND EXISTS ({columns} AND {unsent})"
+                 Choose another REPLICA IDENTITY', c.oid::regclass) {tables} AND {needs_identity} AND EXISTS ({columns} AND {unsent})"
         ),
         format!(
             "SELECT format('%s is unlogged, so its changes would be missed. Run on the source: ALTER TABLE %1$s SET LOGGED', \
@@ -103,7 +105,9 @@ pub async fn database_rights(
              FROM pg_database, aclexplode(datacl) {own} AND grantee NOT IN (datdba, 10)"
         ),
     ];
-    sentences(source, &queries).await
+    // Baton has no `aclexplode`, so a database with rights of its own is left to its owner.
+    let wanted = queries.len() - usize::from(source.is_baton);
+    sentences(source, &queries[..wanted]).await
 }
 
 /// The roles that own something or have rights in the source's database, with their members, unless the target
@@ -118,11 +122,19 @@ pub async fn missing_roles(
     let [first] = source.one("SELECT quote_ident(pg_get_userbyid(10))").await?;
     let has_something = [" ", ";"].iter().any(|end| script.contains(&format!(" {first}{end}")));
     let version = source::version(source).await?;
+    let users = match source.is_baton {
+        true => format!(
+            "SELECT oid FROM pg_roles WHERE strpos({}, ' ' || quote_ident(rolname)) > 0
+             UNION SELECT datdba FROM pg_database WHERE datname = current_database() AND datdba <> 10",
+            literal(script)
+        ),
+        false => "SELECT refobjid FROM pg_shdepend
+            WHERE (SELECT oid FROM pg_database WHERE datname = current_database())
+                = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END".into(),
+    };
     // From release 16 on, `CREATEROLE` allows less than it would on the target.
     let sql = format!("WITH RECURSIVE used(oid) AS (
-            SELECT refobjid FROM pg_shdepend
-            WHERE (SELECT oid FROM pg_database WHERE datname = current_database())
-                = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+            {users}
             UNION SELECT oid FROM pg_roles WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
             UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid)
         SELECT rolname, concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcanlogin THEN 'LOGIN' END,
