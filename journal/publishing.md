@@ -34,9 +34,11 @@ One transaction of ten million rows, on two nodes with caches of 128 MiB, took a
 ## What is left
 
 - **The rates.** Nobody has timed the cost to writers, the rate of reading or the lag against issue 62's targets.
-- `baton follow` from Baton copies each table with one session, and no rights on the database itself, for want of `aclexplode`.
+- **One failure is unexplained.** On a crowded machine, `test_postgres_subscribes_through_kills` once lost its connection through the proxy during `CREATE_REPLICATION_SLOT`, before any kill. Its logs were gone, and over 200 more tries of that step passed. The proxy ends such a connection when it finds a node silent, which would fit, but nothing shows it.
+- `--finish` keeps a slot for the way back by default, so a moved database takes no additions until `--abandon`. That holds until the next item is built.
 - Additions on published tables. Record the terms, and have the round apply them to the row as of the last round, in commit order. One that also sets a column must keep the lock.
 - Row filters, column lists, `TABLES IN SCHEMA`, `publish_via_partition_root`, `binary`.
 - `baton check` doesn't mend the feed's trees. Damage to a note loses the slots, and damage to the head stops the feed.
 - Debezium runs only in its shared case, and not in CI. JDBC's and npm's own clients were never tried.
 - The comparison of forms has no published table.
+- `baton follow` from Baton copies each table with one session, and no rights on the database itself, for want of `aclexplode`.
