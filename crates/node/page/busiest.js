@@ -17,7 +17,7 @@ function showList(selector, headings, list, cells) {
 }
 
 /** @param {Partial<Busiest>} busiest */
-export function showBusiest({ rows, statements, tables }) {
+export function showBusiest({ rows, statements, unforwarded, tables }) {
   showList("#hot-rows", ["Table", "Key", "Locks/s", "Waits/s"], rows, (it) => [
     it.table_name ?? "–",
     it.index_name ? `an entry of ${it.index_name}` : (it.key ?? "–"),
@@ -27,6 +27,11 @@ export function showBusiest({ rows, statements, tables }) {
     it.query,
     count(it.calls),
     ...[it.total_exec_time, it.mean_exec_time, it.max_exec_time].map(millis),
+  ]);
+  showList("#unforwarded", ["Statement", "Why", "Transactions"], unforwarded, (it) => [
+    it.query,
+    it.reason,
+    count(it.transactions),
   ]);
   const uses = ["Table", "Whole scans", "Index scans", "Inserted", "Updated", "Deleted"];
   showList("#tables", uses, tables, (it) => [

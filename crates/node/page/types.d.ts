@@ -74,7 +74,14 @@ export interface BlockServer {
 export interface Busiest {
   rows: HotRow[] | null;
   statements: StatementCost[] | null;
+  unforwarded: Unforwarded[] | null;
   tables: TableUse[] | null;
+}
+
+export interface Unforwarded {
+  query: string;
+  reason: string;
+  transactions: number;
 }
 
 export interface StatementCost {

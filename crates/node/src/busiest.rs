@@ -36,6 +36,7 @@ impl Busiest {
         json!({
             "rows": leading("baton_hot_rows", &|_| {}).await,
             "statements": leading("pg_stat_statements", &by_time).await,
+            "unforwarded": leading("baton_unforwarded", &|_| {}).await,
             "tables": leading("pg_stat_user_tables", &|rows| self.rank_tables(rows)).await,
         })
     }

@@ -104,6 +104,10 @@ pub struct Config {
     /// A contended leaf takes additions while its rows are locked no more than this many times a second.
     /// Each such lock waits for all pending additions, and takes the leaf from its home.
     pub locks_beside_additions: f32,
+    /// Whether direct clients' transactions may all be sent to one node, where they would run faster there.
+    /// That more than doubled a ledger's rate. It is off because its trials cost Ferrowing a third of its rate for many
+    /// seconds. Turn it on for calls that keep passing blocks between nodes (journal/routing-by-what-happens.md).
+    pub gathers_direct_work: bool,
     /// How many inserts must be waiting at one place on average, from several nodes, before they
     /// are posted.
     pub queue_for_posts: f32,
@@ -135,6 +139,7 @@ impl Default for Config {
             round_bytes: 32 << 20,
             contended_rate: 10.0,
             locks_beside_additions: 1.0,
+            gathers_direct_work: false,
             queue_for_posts: 1.0,
             placement_period: Duration::from_millis(250),
         }

@@ -46,6 +46,53 @@ fn add(id: usize) -> String {
 }
 
 #[test]
+fn direct_clients_send_their_transactions_to_one_node_and_outlast_it() {
+    crate::stage::tell_once(0, None, async |stage| {
+        stage.gather_transactions().await;
+        // No trial follows soon on a change of members.
+        millis(10_000).await;
+        let schema = "CREATE TABLE counter (id int PRIMARY KEY, n int, filler text);
+            INSERT INTO counter SELECT generate_series(1, 6000), 0, repeat('x', 1000)";
+        stage.direct().await.say(schema).await;
+        let add_anywhere = |_| {
+            let add_in =
+                |quarter: usize| add(1500 * quarter + 1 + baton_simhost::random::below(1500));
+            [0, 1, 2, 3].map(add_in).join("; ")
+        };
+        let mut clients = join_all((0..CLIENTS).map(|at| stage.direct_to(at % 3))).await;
+        let mut added = keep_busy(&mut clients, (add_anywhere, 0), millis(2000)).await;
+        let mut observer = stage.direct().await;
+        let mut errands = async || {
+            let mut counts = [0; 3];
+            for (node, count) in (1..).zip(&mut counts) {
+                let sql = format!(
+                    "SELECT coalesce(sum(transactions), 0) FROM (SELECT DISTINCT at_least_ms, transactions
+                    FROM baton_waits WHERE is_errand AND node_id = {node}) w"
+                );
+                *count = observer.value(&sql).await.parse::<usize>().unwrap();
+            }
+            counts
+        };
+        let before = errands().await;
+        let more = keep_busy(&mut clients, (add_anywhere, 0), millis(200)).await;
+        let run =
+            Vec::from_iter(errands().await.into_iter().zip(before).map(|(now, then)| now - then));
+        let host = run.iter().position(|&it| it > more / 2 && it == run.iter().sum::<usize>());
+        let host = host.unwrap_or_else(|| panic!("of {more}, the nodes ran {run:?} for others"));
+
+        let others = clients.into_iter().enumerate().filter(|(at, _)| at % 3 != host);
+        let mut clients = Vec::from_iter(others.map(|(_, client)| client));
+        let crash = async {
+            millis(100).await;
+            stage.nodes[host].machine.kill();
+            millis(1000).await;
+        };
+        added += more + keep_busy(&mut clients, (add_anywhere, 0), crash).await;
+        assert_eq!(clients[0].value("SELECT sum(n) FROM counter").await, (4 * added).to_string());
+    });
+}
+
+#[test]
 fn they_gather_though_they_share_no_row_go_straight_to_the_successor_and_part_when_idle() {
     tell_against(&["proxy-forgets-the-successor"], async |stage| {
         let mut clients = neighbours(stage).await;

@@ -27,6 +27,7 @@ pub struct Stage {
     pub cluster: baton_testbed::Cluster,
     pub nodes: [Process; 3],
     pub proxy: Process,
+    gathers_transactions: std::cell::Cell<bool>,
     /// The entries of all nodes' audit logs, as `Debug` spells them.
     pub audit: Arc<Mutex<Vec<String>>>,
 }
@@ -89,6 +90,7 @@ pub fn tell_in_release(
                 cluster: baton_testbed::Cluster::new(8192, Default::default()),
                 nodes: ["node1", "node2", "node3"].map(Process::new),
                 proxy: Process::new("proxy"),
+                gathers_transactions: false.into(),
                 audit: Arc::default(),
             };
             (0..3).for_each(|node| stage.start_node(node));
@@ -136,6 +138,7 @@ impl Stage {
             ..baton_membership::Config::new(id, &storage, &peer, secret)
         });
         config.first_password = Some(PASSWORD.into());
+        config.transactions.gathers_direct_work = self.gathers_transactions.get();
         let audit = self.audit.clone();
         let write = move |entry: &AuditEntry<'_>| audit.lock().push(format!("{entry:?}"));
         config.audit_log = Some(AuditLog(Arc::new(write)));
@@ -152,6 +155,16 @@ impl Stage {
 
     pub fn start_proxy_with(&self, memory_bytes: usize) {
         self.start_proxy_as(|config| Config { memory_bytes, ..config });
+    }
+
+    /// Replaces the nodes with ones that gather their direct clients' transactions too.
+    pub async fn gather_transactions(&self) {
+        self.gathers_transactions.set(true);
+        for (number, node) in self.nodes.iter().enumerate() {
+            node.stop().await;
+            self.start_node(number);
+            millis(3000).await;
+        }
     }
 
     /// Replaces the proxy with one that never gathers all sessions.

@@ -68,6 +68,8 @@ pub(crate) enum Question {
     Report,
     /// From level 3.
     Databases,
+    /// From level 3.
+    Unforwarded,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ pub(crate) enum Answer {
     Overdue(Vec<Option<bool>>),
     Report(Report),
     Databases(Vec<(Oid, DatabaseUsage)>),
+    Unforwarded(Vec<super::statements::Unforwarded>),
 }
 
 impl Answer {
@@ -375,6 +378,7 @@ impl Peers {
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Waits => Answer::Waits(self.waits.total().into()),
             Question::Statements => Answer::Statements(self.statements.total()),
+            Question::Unforwarded => Answer::Unforwarded(self.statements.unforwarded()),
             Question::ForgetStatements(which) => {
                 self.statements.forget(which);
                 Answer::Done

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// A worker that has counted so many kinds forgets the half that took the least time.
 const MAX_KINDS: usize = 2000;
+/// It forgets why statements were not forwarded once it has counted so many.
+const MAX_UNFORWARDED: usize = 256;
 /// A stall makes thousands of statements slow at once, so a worker logs each kind only this often.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -87,6 +89,15 @@ fn costliest(mut costs: Costs, count: usize) -> Costs {
     costs
 }
 
+/// How many transactions have run on their own node for one reason, where another would have served them better.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unforwarded {
+    pub kind: StatementKind,
+    pub text: Arc<str>,
+    pub reason: String,
+    pub transactions: u64,
+}
+
 pub(crate) struct StatementTable(Box<[Mutex<OfWorker>]>);
 
 #[derive(Default)]
@@ -94,6 +105,7 @@ pub(crate) struct StatementTable(Box<[Mutex<OfWorker>]>);
 struct OfWorker {
     costs: HashMap<StatementKind, (Arc<str>, Cost)>,
     logged: HashMap<StatementKind, Instant>,
+    unforwarded: HashMap<StatementKind, Vec<Unforwarded>>,
 }
 
 impl Default for StatementTable {
@@ -111,6 +123,31 @@ impl StatementTable {
         }
     }
 
+    pub fn count_unforwarded(&self, kind: StatementKind, text: &Arc<str>, reason: &str) {
+        let counts = &mut self.0[baton_host::worker()].lock().unforwarded;
+        if counts.len() >= MAX_UNFORWARDED && !counts.contains_key(&kind) {
+            counts.clear();
+        }
+        let counts = counts.entry(kind).or_default();
+        match counts.iter_mut().find(|it| it.reason == reason) {
+            Some(count) => count.transactions += 1,
+            None => counts.push(Unforwarded {
+                kind,
+                text: text.clone(),
+                reason: reason.into(),
+                transactions: 1,
+            }),
+        }
+    }
+
+    /// Each worker's counts by themselves.
+    pub fn unforwarded(&self) -> Vec<Unforwarded> {
+        let copy = |it: &Mutex<OfWorker>| {
+            Vec::from_iter(it.lock().unforwarded.values().flatten().cloned())
+        };
+        self.0.iter().flat_map(copy).collect()
+    }
+
     pub fn may_log(&self, kind: StatementKind) -> bool {
         let logged = &mut self.0[baton_host::worker()].lock().logged;
         logged.retain(|_, at| at.elapsed() < LOG_INTERVAL);
@@ -125,6 +162,9 @@ impl StatementTable {
     }
 
     pub fn forget(&self, which: StatementKind) {
-        self.0.iter().for_each(|it| it.lock().costs.retain(|kind, _| !which.picks(*kind)));
+        for mut worker in self.0.iter().map(Mutex::lock) {
+            worker.costs.retain(|kind, _| !which.picks(*kind));
+            worker.unforwarded.retain(|kind, _| !which.picks(*kind));
+        }
     }
 }

@@ -9,9 +9,14 @@ pub(super) fn suits_guests(function: &str, args: &[Value]) -> bool {
     match function {
         // Roles travel by their OIDs, and not as settings.
         "current_setting" => !crate::settings::is_role(args[0].as_str()),
+        "set_config" => args[2].is_true() && !args[0].is_null() && args[0].as_str().contains('.'),
+        _ if function.contains("advisory_xact_lock") => true,
         _ => matches!(
             function,
             "nextval"
+                | "currval"
+                | "lastval"
+                | "txid_current"
                 | "pg_notify"
                 | "pg_backend_pid"
                 | "current_database"
@@ -24,7 +29,7 @@ pub(super) fn suits_guests(function: &str, args: &[Value]) -> bool {
 impl Environment {
     /// A guest has nothing of its session but the settings, and can leave nothing behind in it. An errand that
     /// is declined runs again, as does a transaction that departs, so all that those have done must roll back.
-    pub fn require_own_session(&self, what: &str) -> Result<()> {
+    pub fn require_own_session(&self, what: impl std::fmt::Display) -> Result<()> {
         self.connection.stay();
         match self.local.handle.is_listed() {
             true => Ok(()),

@@ -497,7 +497,7 @@ impl baton_query::Environment for Environment {
         self.last_read.take();
         let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
         if !guests::suits_guests(function.name, &args)
-            && let Err(error) = self.require_own_session("this function")
+            && let Err(error) = self.require_own_session(format_args!("{}()", function.name))
         {
             ready(Err(error)).boxed_local()
         } else if among(functions::FUNCTIONS) {

@@ -35,9 +35,9 @@ impl Environment {
             None => {
                 let last = self.session.drawn.borrow().last_sequence();
                 let last = last.filter(|oid| self.access.refuse_anothers_temporary(*oid).is_ok());
-                let last = last.ok_or_else(|| not_yet_defined("lastval"))?;
+                let last = last.ok_or_else(|| self.not_yet_defined("lastval"))?;
                 let found = self.access.by_oid(last, TableLock::RowExclusive, Wait::Block).await?;
-                as_sequence(found.ok_or_else(|| not_yet_defined("lastval"))?)?
+                as_sequence(found.ok_or_else(|| self.not_yet_defined("lastval"))?)?
             }
         };
         let any_of = match name {
@@ -59,9 +59,19 @@ impl Environment {
             _ => {
                 let drawn = self.session.drawn.borrow().current(sequence.oid);
                 let what = || format!("currval of sequence \"{}\"", sequence.name);
-                drawn.ok_or_else(|| not_yet_defined(&what()))?
+                drawn.ok_or_else(|| self.not_yet_defined(&what()))?
             }
         }))
+    }
+
+    /// A guest knows only what its errand has drawn.
+    fn not_yet_defined(&self, what: &str) -> baton_values::SqlError {
+        self.require_own_session("an earlier transaction's currval").err().unwrap_or_else(|| {
+            sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "{what} is not yet defined in this session"
+            )
+        })
     }
 
     pub(super) async fn draw_default(&self, oid: Oid, identity: Option<Identity>) -> Result<i64> {
@@ -164,8 +174,4 @@ fn as_sequence(relation: Relation) -> Result<Arc<Sequence>> {
         Relation::Sequence(sequence) => Ok(sequence),
         other => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name)),
     }
-}
-
-fn not_yet_defined(what: &str) -> baton_values::SqlError {
-    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{what} is not yet defined in this session")
 }

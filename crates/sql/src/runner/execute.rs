@@ -6,7 +6,7 @@ use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution, Variables};
 use baton_syntax::{Control, Ddl, Outline, Query, Statement};
 use baton_transactions as transactions;
-use baton_values::{Result, Text, Value, sql_error};
+use baton_values::{Result, Text, Type, Value, sql_error};
 use futures::FutureExt;
 
 use super::account::{Stint, log_definition};
@@ -109,6 +109,27 @@ impl Runner {
         caller.expect_data();
         self.env.start_statement().await?;
         Ok(self.env.connection.check().or_sql()?)
+    }
+
+    /// Some parameters can only be read with the catalog's help.
+    pub async fn start_statement_with_names(
+        &self,
+        caller: &mut impl Caller,
+        types: &[Type],
+    ) -> Outcome {
+        let env = &self.env;
+        self.start_statement(caller).await?;
+        // An enum may have got a label since the transaction began.
+        env.access.refresh().await?;
+        if types.iter().any(|ty| ty.names_listed_objects()) {
+            env.listing().await?;
+        }
+        // The lock keeps a row type as it is until the value that is read by it has been stored.
+        for relation in types.iter().filter_map(|ty| ty.relation()) {
+            env.access.refuse_anothers_temporary(relation)?;
+            env.access.row_type(relation).await?;
+        }
+        Ok(())
     }
 
     pub async fn run(

@@ -20,7 +20,7 @@ use crate::runner::{Habit, Plan, Prepared, Runner};
 use crate::{Bind, Request, Requests};
 
 /// A longer pipeline is several batches.
-const MAX_STATEMENTS: usize = 64;
+pub(super) const MAX_STATEMENTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Batch {
@@ -33,6 +33,8 @@ pub(super) struct Batch {
     is_regular: bool,
     /// The statement at which its [tail](super::tail) may begin.
     pub tail: Option<usize>,
+    /// It binds a text that no session has parsed lately, and so lacks that statement.
+    pub has_new_text: bool,
     /// Its text, if it is a query string. That request has been taken.
     pub string: Option<Bytes>,
     /// That of its first statement whose rows may not all be foreseen, once it has been routed.
@@ -111,6 +113,7 @@ impl Batch {
                 Request::Parse { statement, sql, param_types } => {
                     let find = |sql| runner.env.plans().find(sql, param_types);
                     let source = str::from_utf8(sql).ok().and_then(find);
+                    batch.has_new_text |= source.is_none() && statement.is_empty();
                     parsed = Some((statement, source.and_then(Prepared::unchecked).map(Rc::new)));
                     let is_its = |bind: &Bind| statement.is_empty() && bind.statement.is_empty();
                     matches!(requests.get(at + 1), Some(Request::Bind(bind)) if is_its(bind))

@@ -8,15 +8,12 @@
 //! own error after a wait for a row.
 //!
 //! Work means the same wherever it runs. The home gets only a statement's text, so a statement
-//! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
+//! travels only if its plan follows from that text (see [`Plan::is_portable`](crate::runner::Plan)). Neither node's plan
 //! need hold when the errand starts, so the home commits only if the plan that it did run is
 //! portable too, and has the parameters and columns that the session expects. A query string has
 //! neither parameters nor a description beforehand, so any plan will do for it.
 
-use std::sync::Arc;
-
-use baton_model::{Level, LifeId};
-use baton_query::Command;
+use baton_model::LifeId;
 use baton_transactions::{Delivery, Error, LeafUse, RowMark};
 use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
@@ -25,14 +22,14 @@ use smallvec::SmallVec;
 
 use super::Conversation;
 use super::batch::{Batch, Bound};
+use super::hindrance::{Hindrance, takes_prefaces};
 use super::output::Fields;
 use super::proxied::Stage;
-use crate::environment::{Drawn, Environment};
-use crate::runner::{Caller, Commit, Kept, Outcome, Plan, Stop, needs_catalog};
+use crate::environment::Drawn;
+use crate::runner::{Caller, Commit, Kept, Outcome, Stop};
 use crate::{Formats, Reply, Request, TransactionStatus};
 
-const MAX_STEPS: usize = 16;
-const MAX_REQUEST_BYTES: usize = 16 << 10;
+pub(super) const MAX_REQUEST_BYTES: usize = 64 << 10;
 
 /// What the home is asked to run.
 #[derive(Serialize, Deserialize)]
@@ -83,7 +80,7 @@ impl<'a> Order<'a> {
 pub(super) struct Step<'a> {
     pub text: &'a str,
     pub declared: SmallVec<[u32; 8]>,
-    /// The [`Plan::shape`] that the client has been told of, if it is a query.
+    /// The [`shape`](crate::runner::Plan) that the client has been told of, if it is a query.
     pub shape: Option<u64>,
     pub param_formats: Formats,
     #[serde(borrow)]
@@ -134,36 +131,7 @@ fn split_marks(decline: Bytes) -> (Bytes, Vec<RowMark>) {
     parts.unwrap_or((decline, Vec::new()))
 }
 
-impl Bound {
-    fn can_travel(&self, is_in_string: bool) -> bool {
-        let is_plain = |plan: &Arc<Plan>| {
-            (plan.is_portable || is_in_string)
-                && plan.prepared.command() != Command::Explain
-                && !plan.habit.is_grounded()
-        };
-        self.prepared.is_query()
-            && self.plan.as_ref().is_some_and(is_plain)
-            && !self.prepared.types.iter().copied().any(needs_catalog)
-    }
-}
-
-fn takes_prefaces(env: &Environment) -> bool {
-    env.service.life.view().level >= Level::THIRD
-}
-
 impl Batch {
-    pub fn is_short(&self) -> bool {
-        self.statements.len() <= MAX_STEPS
-            && self.string.as_ref().is_none_or(|text| text.len() <= MAX_REQUEST_BYTES)
-    }
-
-    pub fn can_travel(&self, env: &Environment) -> bool {
-        let is_string = self.string.is_some();
-        self.is_short()
-            && self.is_whole_transaction(|it| it.can_travel(is_string))
-            && (!is_string || takes_prefaces(env))
-    }
-
     /// A digest of the parameters and columns that the client has been told of.
     fn shapes(&self) -> u64 {
         let plans = self.plans().filter(|_| self.string.is_none());
@@ -181,20 +149,8 @@ impl Conversation<'_> {
     pub(super) async fn send(&mut self, batch: &mut Batch, home: LifeId) -> Outcome {
         batch.tail = None;
         self.send_errand(batch, home).await?;
-        self.prefetch(batch, false, false).await;
+        self.prefetch(batch, Err(Hindrance::NotRouted)).await;
         Ok(())
-    }
-
-    /// Ask before the batch's first request is taken.
-    pub(super) fn may_send_errand(&mut self) -> bool {
-        self.is_routing()
-            && (self.link.notes.is_none() || self.link.is_at_note() && self.link.is_rest_kept())
-            && self.link.replies.withheld.is_confirmed()
-            && self.runner.env.connection.may_send_errands()
-            && self.runner.env.is_audit_portable()
-            // On another node, the name of a temporary table could find a permanent one.
-            && (!self.runner.env.access.may_see_temporary()
-                || baton_host::planted!("temporary-table-in-an-errand"))
     }
 
     fn order(&self, batch: &Batch, heading: &[u8]) -> Option<Bytes> {
@@ -215,7 +171,7 @@ impl Conversation<'_> {
         let time = self.runner.env.local.statement_time.get();
         let (pid, open) = (self.runner.env.local.handle.key.pid, &self.runner.env.database);
         let order = Order {
-            settings: settings.for_errands()?,
+            settings: settings.for_errands(),
             time,
             pid,
             database: (open.oid, &open.name),
@@ -244,7 +200,10 @@ impl Conversation<'_> {
             true => self.link.prepare_errand(batch.shapes()).await?,
             false => Vec::new(),
         };
-        let Some(order) = self.order(batch, &heading) else { return Ok(()) };
+        let Some(order) = self.order(batch, &heading) else {
+            self.note_unforwarded(batch, Hindrance::TooLong);
+            return Ok(());
+        };
         batch.statements.iter().for_each(|it| it.prepared.audit(env, it.plan.as_deref(), true));
         let (sent, promises) = (baton_host::now(), self.link.notes.as_ref().map(|it| &it.promises));
         let delivery = env.connection.send_errand(home, order, writes, promises).await;

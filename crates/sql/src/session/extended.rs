@@ -2,7 +2,7 @@
 
 use baton_query::Column;
 use baton_syntax::{Command, Control, Statement};
-use baton_values::{Result, SqlError, Type, sql_error};
+use baton_values::{Result, SqlError, sql_error};
 
 use super::Conversation;
 use super::batch::Bound;
@@ -80,7 +80,10 @@ impl Conversation<'_> {
         let mut params = Vec::new();
         if !bind.params.is_empty() {
             match statement.types.iter().copied().any(needs_catalog) {
-                true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
+                true => {
+                    Box::pin(runner.start_statement_with_names(&mut self.link, &statement.types))
+                        .await?
+                }
                 false => block.enter()?,
             }
             let (types, formats) = (&statement.types[..], &bind.param_formats);
@@ -146,23 +149,6 @@ impl Conversation<'_> {
         let mut next = self.link.requests.iter().peekable();
         next.next_if(|it| matches!(it, Request::DescribePortal(portal) if portal == name));
         matches!(next.next(), Some(Request::Execute { portal, .. }) if portal == name)
-    }
-
-    /// Some parameters can only be read with the catalog's help.
-    async fn start_statement_with_names(&mut self, types: &[Type]) -> Outcome {
-        let env = &self.runner.env;
-        self.runner.start_statement(&mut self.link).await?;
-        // An enum may have got a label since the transaction began.
-        env.access.refresh().await?;
-        if types.iter().any(|ty| ty.names_listed_objects()) {
-            env.listing().await?;
-        }
-        // The lock keeps a row type as it is until the value that is read by it has been stored.
-        for relation in types.iter().filter_map(|ty| ty.relation()) {
-            env.access.refuse_anothers_temporary(relation)?;
-            env.access.row_type(relation).await?;
-        }
-        Ok(())
     }
 
     pub(super) async fn describe_statement(&mut self, name: &[u8]) -> Outcome {

@@ -12,7 +12,7 @@ use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_model::{HashMap, Level};
 use baton_query::Column;
-use baton_syntax::Copy;
+use baton_syntax::{Copy, Outline};
 use baton_transactions::{Errand, Error, Itinerary};
 use baton_values::{ErrorCause, Result, SqlError, SqlState, Value};
 use bytes::Bytes;
@@ -27,14 +27,14 @@ use super::output::{RowEncoder, fields_of};
 use super::parameters::decode;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
-use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Runner, Stop, Undo};
+use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Runner, Stop, Undo, needs_catalog};
 use crate::settings::Settings;
 use crate::{Format, TransactionStatus, huge};
 
 /// A longer reply is better sent in pieces, by the client's own node.
 const MAX_REPLY_BYTES: usize = 32 << 10;
 /// The reply to an errand that writes is stored with its commit, and so must be short.
-const MAX_SIGNED_BYTES: usize = 1 << 10;
+const MAX_SIGNED_BYTES: usize = 8 << 10;
 /// How many idle guests a worker keeps, and how many different settings.
 const MAX_KEPT: usize = 256;
 
@@ -77,7 +77,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             errand.decline(Bytes::new());
             continue;
         }
-        turnstile.pass(false).await;
+        turnstile.pass(service.peers.host() == Some(service.life.id())).await;
         let lodge = lodge.clone();
         service.life.spawn(async move {
             let request = errand.request.clone();
@@ -170,6 +170,9 @@ async fn run(
             let marks = runner.block.is_open().then(|| env.transaction().hand_over_marks());
             let had_written = guest.roll_back();
             env.local.notices.take();
+            if let Stop::Error(error) = &stop {
+                guest.note_unforwarded(error);
+            }
             let will_recur = match stop {
                 Stop::Error(error) => error.cause() == ErrorCause::Unsupported,
                 Stop::Fatal(_) | Stop::Close => true,
@@ -295,6 +298,9 @@ impl<'r, 'o> Guest<'r, 'o> {
                     Box::pin(Prepared::new(env, source)).await?
                 }
             };
+            if prepared.types.iter().copied().any(needs_catalog) {
+                Box::pin(runner.start_statement_with_names(self, &prepared.types)).await?;
+            }
             let params = step.values(env, &prepared)?;
             steps.push(Bound::new(Rc::new(prepared), Some(params)));
         }
@@ -317,6 +323,20 @@ impl<'r, 'o> Guest<'r, 'o> {
     /// Whether the statement has the plan that its client expects.
     fn fits(&self, at: usize, prepared: &Prepared) -> bool {
         self.order.steps.get(at).is_none_or(|step| step.fits(prepared))
+    }
+
+    /// Any other error's message may hold data.
+    fn note_unforwarded(&self, error: &SqlError) {
+        let text = self.string.or(self.order.steps.get(usize::from(self.step)).map(|it| it.text));
+        let reason = match error.message.strip_suffix(" in an errand is not supported") {
+            Some(what) if error.cause() == ErrorCause::Unsupported => {
+                format!("it was handed back for {what}")
+            }
+            _ => format!("it was handed back for error {}", error.state),
+        };
+        if let Some(outline) = text.and_then(|it| Outline::of(it).ok()) {
+            self.runner.env.count_unforwarded(&outline, &reason);
+        }
     }
 
     /// Says whether the transaction had an ID.

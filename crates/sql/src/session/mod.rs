@@ -18,11 +18,13 @@ mod driver;
 mod errand;
 mod extended;
 mod guest;
+mod hindrance;
 mod link;
 mod listening;
 mod output;
 mod parameters;
 mod parting;
+mod planning;
 mod prefetch;
 mod proxied;
 mod replication;
@@ -33,6 +35,7 @@ mod startup;
 mod string;
 mod tail;
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
@@ -80,6 +83,8 @@ struct Conversation<'c> {
     answered_at: Instant,
     /// Its transaction's, among those under way behind a full link.
     place: Option<crate::Place>,
+    /// Counts the transactions that could have taken a detour.
+    routed: Cell<u32>,
 }
 
 impl Session {
@@ -97,8 +102,13 @@ impl Session {
     pub async fn serve(self, client: &mut dyn Client) {
         let runner = &Runner::new(self.env);
         let link = Link::new(runner, client, self.notes);
-        let mut conversation =
-            Conversation { runner, link, answered_at: baton_host::now(), place: None };
+        let mut conversation = Conversation {
+            runner,
+            link,
+            answered_at: baton_host::now(),
+            place: None,
+            routed: Cell::new(0),
+        };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(runner.env.supervise(conversing))).await {

@@ -13,13 +13,18 @@ use futures::future::join_all;
 
 use super::Conversation;
 use super::batch::{Batch, Bound};
+use super::hindrance::{Hindrance, Leave};
 use crate::code::Foreseen;
+use crate::engine::Service;
 use crate::environment::Environment;
 use crate::runner::{Habit, Plan, Runner};
 
 /// When rows turn hot, thousands of pipelines queue for their leaves before those have homes. If they
 /// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
 const ROUTE_AGAIN: Duration = Duration::from_millis(100);
+
+/// A session asks for the cluster's advice to be kept up at one of this many transactions.
+const ASK_EVERY: u32 = 8;
 
 /// The statements that a batch's routines are likely to run, each with the position of its caller.
 pub(super) struct Nested(Vec<(usize, Foreseen)>);
@@ -122,21 +127,42 @@ impl Forecast<'_> {
 impl Conversation<'_> {
     /// Whether a whole transaction that begins now is routed.
     pub(super) fn is_routing(&self) -> bool {
-        self.runner.block.is_idle() && self.runner.env.service.life.view().members.len() > 1
+        let Service { peers, life, .. } = &*self.runner.env.service;
+        self.runner.block.is_idle()
+            && life.view().members.len() > 1
+            && !(peers.host() == Some(life.id()) && self.takes_detours())
     }
 
-    /// A whole transaction is routed first, and again while it waits. If it `may_travel`, and one of its leaves
-    /// has a home on another node, this gives up, and returns that.
-    pub(super) async fn prefetch(
-        &self,
-        batch: &mut Batch,
-        is_routing: bool,
-        may_travel: bool,
-    ) -> Option<LifeId> {
+    /// A proxy takes its sessions to the better node itself.
+    fn takes_detours(&self) -> bool {
+        self.link.notes.is_none() && self.runner.env.service.database.gathers_direct_work()
+    }
+
+    /// Where the cluster would rather have the batch run, whatever its rows are.
+    fn detour(&self, batch: &Batch) -> Option<LifeId> {
+        let uses_rows = |Plan { prepared, .. }: &Plan| {
+            prepared.runs_code()
+                || !prepared.relations().is_empty() && !prepared.reads_system_tables()
+        };
+        (self.takes_detours() && batch.plans().any(uses_rows)).then_some(())?;
+        let peers = &self.runner.env.service.peers;
+        if self.routed.replace(self.routed.get().wrapping_add(1)).is_multiple_of(ASK_EVERY) {
+            peers.note_work();
+        }
+        peers.detour()
+    }
+
+    /// A whole transaction is routed first, and again while it waits. If it has `leave`, and another node would
+    /// serve it better, this gives up, and returns that.
+    pub(super) async fn prefetch(&self, batch: &mut Batch, leave: Leave) -> Option<LifeId> {
         let Runner { env, block } = self.runner;
-        let is_routed =
-            may_travel || is_routing && batch.is_whole_transaction(Bound::is_planned_query);
+        let (is_routed, may_travel) = (leave != Err(Hindrance::NotRouted), leave.is_ok());
         let dashes = batch.dashes();
+        let detour = may_travel.then(|| self.detour(batch)).flatten();
+        // The host has all work, so no leaf needs a home.
+        if detour.is_some() && env.service.peers.host().is_some() {
+            return detour;
+        }
         let fetches = dashes || batch.plans().nth(1).is_some();
         if is_routed {
             env.local.transaction_time.set(env.local.statement_time.get());
@@ -151,13 +177,22 @@ impl Conversation<'_> {
         let (batch, nested) = (&*batch, batch.nested());
         let forecast = batch.forecast(env, &nested);
         if is_routed {
-            forecast.leader().inspect(|&it| _ = batch.leader.set(it.clone()));
+            // Parameters of a user's type may not have been read yet.
+            let unread = batch.statements.iter().filter(|it| it.values.is_none());
+            let mut unread = unread.filter_map(|it| it.plan.as_deref());
+            let unread = unread.find(|it| it.prepared.may_write()).map(|it| &it.habit);
+            forecast.leader().or(unread).inspect(|&it| _ = batch.leader.set(it.clone()));
             let course = forecast.course(may_add, batch.leader());
-            match course {
-                Course::Away(home) if may_travel => return Some(home),
-                _ if !fetches || block.enter().is_err() => return None,
-                _ => forecast.follow(course),
+            match (course, leave) {
+                (Course::Away(home), Ok(())) => return Some(home),
+                (Course::Away(_), Err(hindrance)) => self.note_unforwarded(batch, hindrance),
+                (Course::Posting, _) if detour.is_some() => return detour,
+                _ => {}
             }
+            if !fetches || block.enter().is_err() {
+                return None;
+            }
+            forecast.follow(course);
         }
         let home = {
             let mut fetching = pin!(forecast.fetch(dashes));
@@ -170,7 +205,7 @@ impl Conversation<'_> {
                 // Its routines' footprints may have been learnt meanwhile.
                 let course =
                     || batch.forecast(env, &batch.nested()).course(may_add, batch.leader());
-                match batch.can_travel(env).then(course) {
+                match batch.leave(env).is_ok().then(course) {
                     Some(Course::Away(home)) => break home,
                     course => course.into_iter().for_each(|it| forecast.follow(it)),
                 }

@@ -1,10 +1,12 @@
 //! Takes a client's requests one by one, as the steps of their batch.
 
+use baton_transactions::Rivals;
 use baton_values::Result;
 
 use super::Conversation;
 use super::batch::{Batch, Bound};
 use super::driver::{Stepper, drive};
+use super::hindrance::{Hindrance, Leave};
 use super::output::FLUSH_BYTES;
 use super::proxied::Stage;
 use crate::runner::{Caller, Kept, Outcome, Stop};
@@ -22,15 +24,20 @@ pub(super) struct Point {
 impl Conversation<'_> {
     pub(super) async fn serve_batch(&mut self) -> Outcome {
         self.admit_request().await?;
-        let may_send = self.may_send_errand();
+        let leave = self.leave();
         let batch = &mut match self.take_string() {
-            None => Batch::read(self.runner, &self.link.requests),
+            None => match Batch::read(self.runner, &self.link.requests) {
+                batch if batch.has_new_text && leave.is_ok() => {
+                    Box::pin(self.plan_new_texts(batch)).await?
+                }
+                batch => batch,
+            },
             Some(text) => match Box::pin(self.open_string(text)).await {
                 Ok(batch) => batch,
                 Err(stop) => return Box::pin(self.end_string(Err(stop))).await,
             },
         };
-        let served = self.serve(batch, may_send).await?;
+        let served = self.serve(batch, leave).await?;
         self.end_itinerary(batch, served.is_ok());
         if batch.string.is_some() {
             Box::pin(self.end_string(served.map_err(Stop::from))).await?;
@@ -42,16 +49,25 @@ impl Conversation<'_> {
     }
 
     /// The inner error is a statement's own.
-    async fn serve(&mut self, batch: &mut Batch, may_send: bool) -> Outcome<Result<()>> {
+    async fn serve(&mut self, batch: &mut Batch, leave: Leave) -> Outcome<Result<()>> {
+        let env = &self.runner.env;
+        let leave = match leave {
+            Err(Hindrance::NotRouted) => leave,
+            _ if !batch.is_whole_transaction(Bound::is_planned_query) => Err(Hindrance::NotRouted),
+            _ => leave.and_then(|()| batch.leave(env)),
+        };
         let (mut sent, mut start) = (Ok(()), None);
-        if !self.link.replies.is_skipping() {
-            let may_travel = may_send && batch.can_travel(&self.runner.env);
-            match self.prefetch(batch, self.is_routing(), may_travel).await {
+        // A session that has lost a transaction must open none until it has said so.
+        let has_untold_loss =
+            self.link.notes.as_ref().is_some_and(|it| it.carried.untold_loss.is_some());
+        if !self.link.replies.is_skipping() && !has_untold_loss {
+            match self.prefetch(batch, leave).await {
                 Some(home) => sent = Box::pin(self.send(batch, home)).await,
-                None if may_travel => start = self.allow_departure(batch),
+                None if leave.is_ok() => start = self.allow_departure(batch),
                 None => {}
             }
         }
+        let had_rivals = self.runner.block.is_open() && env.connection.rivals() != Rivals::None;
         loop {
             if let Err(Stop::Error(error)) = sent {
                 self.link.replies.note_work();
@@ -69,8 +85,21 @@ impl Conversation<'_> {
                 false => drive(self.runner, batch, self).await?,
             };
             let start = start.take().filter(|_| served.is_err());
-            let departure = |start| Some((start, self.runner.env.connection.take_departure()?));
-            let Some((start, home)) = start.and_then(departure) else { return Ok(served) };
+            let departure = |start| Some((start, env.connection.take_departure()?));
+            let Some((start, home)) = start.and_then(departure) else {
+                if leave != Err(Hindrance::NotRouted) && env.connection.has_missed_a_home() {
+                    self.note_unforwarded(batch, leave.err().unwrap_or(Hindrance::TooLate));
+                } else if leave == Err(Hindrance::NotRouted)
+                    && !had_rivals
+                    && env.connection.rivals() != Rivals::None
+                    && self.runner.block.is_open()
+                    && env.service.life.view().members.len() > 1
+                    && env.service.peers.host().is_none()
+                {
+                    self.note_unforwarded(batch, Hindrance::NotRouted);
+                }
+                return Ok(served);
+            };
             sent = Box::pin(self.depart(batch, start, home)).await;
         }
     }

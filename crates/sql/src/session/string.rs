@@ -5,7 +5,6 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_values::Result;
 use baton_values::meter::metered;
@@ -21,9 +20,6 @@ use crate::engine::SHOWN_QUERY_BYTES;
 use crate::environment::Environment;
 use crate::runner::{Call, Outcome, Plan, Prepared, Runner, Source, Stop};
 use crate::{Reply, Request, TransactionStatus};
-
-/// Planning has usually no need to wait. If it does, that wait is left to the statement's own turn.
-const PLAN_FOR: Duration = Duration::from_millis(50);
 
 impl Batch {
     /// `text` is what it would travel as.
@@ -98,31 +94,14 @@ impl Conversation<'_> {
             && self.is_routing()
             && batch.is_short()
             && batch.is_whole_transaction(|it| it.prepared.is_query())
-            && env.session.settings.borrow().current.for_errands().is_some()
+            && env.session.settings.borrow().current.has_time_for_errands()
         {
-            Box::pin(self.try_to_plan(&mut batch)).await?;
+            env.show_statement(&batch.statements[0].prepared.source.text);
+            if !Box::pin(self.try_to_plan(batch.plan_ahead(env))).await? {
+                batch.statements.iter_mut().for_each(|it| it.plan = None);
+            }
         }
         Ok(batch)
-    }
-
-    /// Whatever goes wrong here, or gives a notice, will do so again in its turn.
-    async fn try_to_plan(&mut self, batch: &mut Batch) -> Outcome {
-        let Runner { env, block } = self.runner;
-        let notices = env.local.notices.borrow().len();
-        env.show_statement(&batch.statements[0].prepared.source.text);
-        block.enter()?;
-        let planning = async {
-            env.start_statement().await?;
-            env.connection.start_request(Some(PLAN_FOR));
-            batch.plan_ahead(env).await
-        };
-        if planning.await.is_err() || env.local.notices.borrow().len() > notices {
-            env.local.notices.borrow_mut().truncate(notices);
-            batch.statements.iter_mut().for_each(|it| it.plan = None);
-        }
-        env.start_clock();
-        block.forget_transaction();
-        Ok(())
     }
 
     pub(super) async fn step_in_string(&mut self, batch: &Batch, at: usize) -> Outcome {

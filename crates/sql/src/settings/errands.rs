@@ -37,16 +37,17 @@ impl Values {
         self.statement_timeout.is_some_and(|share| spent > share * SHARE_OF_TIMEOUTS / 2)
     }
 
-    /// `None` if the session should send no errands.
-    pub fn for_errands(&self) -> Option<&[u8]> {
+    pub fn has_time_for_errands(&self) -> bool {
+        self.shortest_timeout().is_none_or(|it| it >= SHORTEST_TIMEOUT)
+    }
+
+    pub fn for_errands(&self) -> &[u8] {
         let encode = || {
             let mut encoded = Vec::new();
             baton_wire::encode(&self.portable(), &mut encoded);
             encoded.into()
         };
-        self.shortest_timeout()
-            .is_none_or(|it| it >= SHORTEST_TIMEOUT)
-            .then(|| &**self.encoded.get_or_init(encode))
+        self.encoded.get_or_init(encode)
     }
 }
 

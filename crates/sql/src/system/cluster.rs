@@ -103,6 +103,31 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
     Ok(())
 }
 
+/// The most frequent come first. Below level 3 it has only this node's.
+pub async fn unforwarded(env: &Environment, out: &mut Output) -> Result<()> {
+    let mut counts = Vec::new();
+    if env.service.life.view().level < baton_model::Level::THIRD {
+        counts = env.local.engine.statements.unforwarded();
+    } else {
+        for (_, answer) in env.ask_all(Question::Unforwarded).await? {
+            let Answer::Unforwarded(more) = answer else { continue };
+            counts.extend(more);
+        }
+    }
+    let mut sums = std::collections::BTreeMap::new();
+    for count in counts {
+        sums.entry((count.kind, count.reason)).or_insert((count.text, 0)).1 += count.transactions;
+    }
+    let (mut sums, directory) = (Vec::from_iter(sums), env.access.directory());
+    sums.sort_by_key(|(_, (_, transactions))| std::cmp::Reverse(*transactions));
+    for ((kind, reason), (text, transactions)) in sums {
+        let query = if directory.acts_as(env.access.role(), kind.role) { &text } else { HIDDEN };
+        row!(out, userid = kind.role, dbid = kind.database, query = query, reason = reason);
+        set!(out, transactions = transactions);
+    }
+    Ok(())
+}
+
 /// Below level 3, other nodes send no details. It errs on the side of showing an ID and a snapshot.
 async fn estimate_details(env: &Environment, sessions: &mut [Activity]) -> Result<()> {
     let xids = super::contention::open_transactions(env).await?;

@@ -173,6 +173,7 @@ async fn rows_in_parts<'a>(
         "pg_stat_gssapi" => cluster::gssapi(env, out).await?,
         "pg_stat_database" => databases::usage(env, out).await?,
         "pg_stat_database_conflicts" => databases::conflicts(env, out),
+        "baton_unforwarded" => cluster::unforwarded(env, out).await?,
         "pg_settings" => settings::settings(env, out)?,
         name => {
             let shown = env.shown_to(statement).await?;

@@ -12,7 +12,7 @@ const INVOICES: &str = "CREATE TABLE invoice (id int PRIMARY KEY, number int UNI
     CREATE TABLE line (id int REFERENCES invoice, number int REFERENCES invoice (number));
     CREATE TABLE late_line (id int REFERENCES invoice INITIALLY DEFERRED);
     INSERT INTO invoice VALUES (7, 7, 0)";
-const HAND_BACK: &str = "SELECT set_config('app.paid', 't', true)";
+const HAND_BACK: &str = "SELECT set_config('app.paid', 't', false)";
 const ASK_FOR_PID: &str = "SELECT pg_backend_pid() > 0";
 
 /// The answer to a forwarded statement that waits while invoice 7 is replaced.

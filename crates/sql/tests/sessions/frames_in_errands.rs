@@ -139,15 +139,13 @@ fn notices_and_raised_errors_come_from_the_home_and_nothing_runs_twice() {
                 "COMMIT",
             ])
         };
-        // Only texts that have been parsed can travel, and the error skips this one.
-        stage.origin.exchange([parse("", "COMMIT"), Request::Sync]).await;
         for _ in 0..2 {
             let replies = stage.origin.exchange(block()).await;
             assert_eq!(replies, stage.home.exchange(block()).await);
             stage.origin.run("ROLLBACK").await;
             stage.home.run("ROLLBACK").await;
         }
-        assert_eq!(baton_simhost::times_reached("errand: a routine raises an error"), 2);
+        assert_eq!(baton_simhost::times_reached("errand: a routine raises an error"), 3);
     });
 }
 

@@ -89,5 +89,6 @@ mod temporary;
 mod timeouts;
 mod times;
 mod true_catalogs;
+mod unforwarded;
 mod upgrade;
 mod upserts;

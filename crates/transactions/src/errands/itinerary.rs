@@ -35,6 +35,8 @@ pub struct Itinerary {
     may_depart_until: Option<Instant>,
     /// The home for which it has been rolled back.
     departure: Option<LifeId>,
+    /// It would have departed if it could.
+    has_missed_a_home: bool,
 }
 
 impl Itinerary {
@@ -67,6 +69,10 @@ impl Connection {
 
     pub fn is_followed(&self) -> bool {
         self.0.itinerary.borrow().is_some()
+    }
+
+    pub fn has_missed_a_home(&self) -> bool {
+        self.0.itinerary.borrow().as_ref().is_some_and(|it| it.has_missed_a_home)
     }
 
     pub fn take_itinerary(&self) -> Option<Itinerary> {
@@ -123,7 +129,7 @@ impl Transaction {
         let leaf = (itinerary.rows <= MOST_ROWS).then(|| node.forest().guess_leaf(tree, key));
         let used = leaf.flatten().map(|leaf| LeafUse { leaf, usage });
         let Some(used) = used.filter(|&used| itinerary.add(node, used)) else { return false };
-        if usage != Usage::Lock || itinerary.may_depart_until.is_none() {
+        if usage != Usage::Lock || connection.is_errand() {
             return false;
         }
         let draw = node.draw_of(&[used]);
@@ -138,6 +144,7 @@ impl Transaction {
         let is_early = itinerary.may_depart_until.is_some_and(|it| baton_host::now() < it);
         let may_depart = is_early && !has_spent_id && self.check_running().is_ok();
         itinerary.departure = draw.other_home.filter(|_| may_depart);
+        itinerary.has_missed_a_home = draw.other_home.is_some() && !may_depart;
         itinerary.departure.is_some()
     }
 }

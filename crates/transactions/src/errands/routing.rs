@@ -143,6 +143,11 @@ impl Database {
         *self.0.errands.routing.outdated_until.lock() = baton_host::now() + time;
     }
 
+    /// As in [`Config`](crate::Config).
+    pub fn gathers_direct_work(&self) -> bool {
+        self.0.config.gathers_direct_work
+    }
+
     /// Whether the plan has any leaf that takes additions.
     pub fn takes_additions(&self) -> bool {
         self.0.errands.routing.router().takes_additions

@@ -7,8 +7,8 @@ mod meter;
 mod policy;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use baton_continuity::Shares;
@@ -42,6 +42,8 @@ pub(crate) struct Placement {
     heard: Mutex<Heard>,
     /// When advice was last wanted, while a task is planning.
     wanted: Mutex<Option<Instant>>,
+    /// The node that has all sessions, or zero.
+    host: AtomicU32,
     /// That of the advice, with its percentage in the lowest byte.
     detour: AtomicU64,
 }
@@ -83,8 +85,12 @@ impl Peers {
         Some(place)
     }
 
+    /// The node that has all sessions, if any does.
+    pub fn host(&self) -> Option<LifeId> {
+        Some(self.placement.host.load(Relaxed)).filter(|&it| it != 0).map(LifeId)
+    }
+
     /// The node to which a direct session's next whole transaction should go, unless it has a better home.
-    #[expect(dead_code, reason = "direct sessions don't follow it yet")]
     pub fn detour(&self) -> Option<LifeId> {
         let packed = Some(self.placement.detour.load(Relaxed)).filter(|&it| it != 0)?;
         let life = LifeId((packed >> 8) as u32);
@@ -147,6 +153,7 @@ impl Peers {
 
     fn follow(&self, heard: &mut Heard, advice: Advice) {
         self.life.set_has_all_work(advice.has_all_work);
+        self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
         self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);
         heard.advice = advice;

@@ -1,0 +1,67 @@
+//! Plans statements ahead of their turn, so that a batch with new texts can be routed like any other.
+
+use std::time::Duration;
+
+use baton_values::{Result, check_utf8};
+
+use super::Conversation;
+use super::batch::Batch;
+use crate::Request;
+use crate::runner::{Outcome, Runner};
+
+/// Planning has usually no need to wait. If it does, that wait is left to the statement's own turn.
+const PLAN_FOR: Duration = Duration::from_millis(50);
+
+impl Conversation<'_> {
+    /// Runs `planning` in a transaction of its own, and says whether its plans may be used. Whatever goes wrong
+    /// there, or gives a notice, will do so again in its turn.
+    pub(super) async fn try_to_plan(
+        &self,
+        planning: impl Future<Output = Result<()>>,
+    ) -> Outcome<bool> {
+        let Runner { env, block } = self.runner;
+        let notices = env.local.notices.borrow().len();
+        block.enter()?;
+        let planned = async {
+            env.start_statement().await?;
+            env.connection.start_request(Some(PLAN_FOR));
+            planning.await
+        };
+        let is_planned = planned.await.is_ok() && env.local.notices.borrow().len() == notices;
+        env.local.notices.borrow_mut().truncate(notices);
+        env.start_clock();
+        block.forget_transaction();
+        Ok(is_planned)
+    }
+
+    /// Some drivers put the values into the text of each `Parse`, and so never send the same text twice.
+    pub(super) async fn plan_new_texts(&self, batch: Batch) -> Outcome<Batch> {
+        let (env, requests) = (&self.runner.env, &self.link.requests);
+        let count = batch.end - requests.next_number();
+        let waiting = || requests.iter().take(count);
+        let planning = async {
+            for request in waiting() {
+                if let Request::Parse { sql, param_types, .. } = request
+                    && sql.len() <= super::errand::MAX_REQUEST_BYTES / 4
+                {
+                    let source = env.source(check_utf8(sql)?, param_types)?;
+                    if source.query().is_some() {
+                        env.show_statement(&source.text);
+                        let _locks = env.transaction().lock_briefly();
+                        source.plan(env).await?;
+                    }
+                }
+            }
+            Ok(())
+        };
+        let is_run = waiting().any(|it| matches!(it, Request::Execute { .. }));
+        if batch.commits
+            && is_run
+            && !self.link.replies.is_skipping()
+            && self.try_to_plan(planning).await?
+        {
+            return Ok(Batch::read(self.runner, requests));
+        }
+        Ok(batch)
+    }
+}
