@@ -28,7 +28,7 @@ An entry in an index that is not unique needs none, and nor does a lock on a row
 
 ## Measured
 
-`scripts/applications/run.py --targets direct` on 32 cores, in three alternating runs of 6 s. The host was busy, and single runs of one program differ by up to four times. So the counts are the evidence, and no gain in rate is proved.
+`scripts/applications/run.py --targets direct` on 32 cores, in three alternating runs of 6 s. The host was busy, and single runs of one program differ by up to four times. So in the first two sets only the counts are evidence.
 
 All changes but the sequence's, and no blankets, against the commit before:
 
@@ -50,7 +50,19 @@ All of them, with [blankets](blankets.md), against 0.8.0. The medians' geometric
 
 Nothing here should help `wholesale`, so its row shows the noise. The sequence's change has only its story, in which the busiest node stops asking. `ledger` then forwarded only half of its calls, so no node led.
 
-One failed run had a duplicate of a random barcode, and the other's error was not kept, but it had lost about a third of a program's clients. pgbench seeds itself by the microsecond, and of 100 starts of three, some were 1 µs apart. Equal seeds would explain both, and the runner now avoids them. They were not seen directly.
+One failed run had a duplicate of a random barcode, and the other's error was not kept, but it had lost about a third of a program's clients. pgbench seeds itself by the microsecond, and on that host 18 of 180 starts of three programs had equal seeds. The runner now avoids them.
+
+The third set had a quiet host and distinct seeds, and all its data was correct. Its program also has the forwarding of `53ecf49e`, the stamps in place, and the wait for stamps that is described below and has been taken out.
+
+| | 0.8.0, a second | After | Medians' ratio | Blocks sent each, 0.8.0 | After |
+| --- | --- | --- | --- | --- | --- |
+| `ledger` | 2,238 to 2,506 | 2,933 to 3,052 | 1.28 | 4.0 | 2.9 to 3.1 |
+| `checkout` | 3,192 to 3,466 | 4,182 to 4,848 | 1.40 | 11.5 to 11.9 | 8.1 to 8.2 |
+| `parcels` | 8,490 to 8,728 | 8,866 to 9,866 | 1.05 | 4.3 to 4.4 | 2.6 to 2.7 |
+| `wholesale` | 5,057 to 5,254 | 4,980 to 5,222 | 1.00 | 2.7 | 2.3 to 2.5 |
+| `api` | 29,824 to 31,236 | 34,337 to 38,832 | 1.30 | 0.85 to 0.88 | 0.31 to 0.32 |
+
+The geometric mean is 1.20. `ledger` still forwards half of its calls, and each waits 15 ms for locks. In `wholesale` one node is full, and ticks are the longest wait.
 
 What is left of `checkout` is mostly its random keys in unique indexes. Each needs its leaf, which is elsewhere two times in three.
 
@@ -58,4 +70,4 @@ What is left of `checkout` is mostly its random keys in unique indexes. Each nee
 
 A commit's stamp now changes nine bytes in place, if the cell has only that intent. It used to parse and encode the cell. The gain has not been counted.
 
-A leaf that has left before its commit is fetched again for the stamp. The commit "Stamp a leaf that has left when it comes back" let it wait for 0.4 s. In two alternating runs on four busy cores, `checkout` sent 10.2 and 10.7 blocks against 10.0 and 11.6, and asked 1.6 questions against 1.2 and 1.4. That shows no gain, so it was taken out.
+A leaf that has left before its commit is fetched again for the stamp. The commit "Stamp a leaf that has left when it comes back" let it wait for 0.4 s. In two alternating runs on four busy cores, `checkout` sent 10.2 and 10.7 blocks against 10.0 and 11.6, and asked 1.6 questions against 1.2 and 1.4. That shows no gain, so it was taken out. The third set above, which came later, sent fewer blocks than the second, so a comparison on a quiet host may bring it back.
