@@ -31,3 +31,5 @@ A query first reads at the highest timestamp that its node has heard of. Whateve
 | Queries with a `FROM` | 12,464 (12,345 to 13,083) | 7,188 (6,782 to 8,098) | 10,036 (10,029 to 11,106) | 2,476 (2,440 to 2,504) |
 
 `wholesale` waited 0.86 ms for ticks, in place of 2.65. The ledger gained nothing, since its trigger's query is a subquery in an `IF`, and the list lacked the operator of a query with no `FROM`. The first test had missed that: its one such query came last, and so took the tick that the reply needed anyway.
+
+With that operator, a hundred transfers in one transaction, each with its trigger, no longer take a hundred ticks. The ledger's rate was not timed again by itself.
