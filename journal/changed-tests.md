@@ -574,3 +574,12 @@ A second reader, a model, found these as strict by reading, except that only fix
 
 - `a_time_that_only_a_dead_node_and_its_client_have_seen_is_passed` missed its planted bug on its first seed, and caught it on the next eleven. Any chance message of the node passes the time on. The story now holds its links to the other nodes, and that to storage from the statement's own tick on.
 - The load of `a_row_that_was_posted_to_a_newly_attached_table_is_not_hidden_from_its_writer` was forwarded, and so posted nothing. It now sends its `COMMIT` apart. The checks are the same.
+
+## Changed with gathering and the testers' fixes
+
+- `a_server_that_missed_a_wanted_rollback_only_exits` required the root to go on after a snapshot from amid a run, [which can hide an accident](bugs/forgotten-block-server-condemns-the-root.md). Its six cases now restart the root first, and a new test requires a lone root to stop in the old ones.
+- `no_process_shows_a_secret_that_it_was_given` failed once because its second benchmark had exited, probably at the tables that the first had left half loaded. It now loads them first.
+- The proxied tests of errands spread their sessions, since gathered ones send none.
+- The test of a damaged copy tries all six orders of the servers.
+
+A second reader, a model, found these and the two above as strict by reading, but for the first. That one no longer tries a snapshot from amid a run on three mirrors.

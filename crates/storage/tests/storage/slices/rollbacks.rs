@@ -201,10 +201,17 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
 /// The two servers that were put back are just like two that had heard nothing of the later commits.
 #[test]
 fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
-    tell(&["root-goes-on-from-amid-a-run"], async || {
-        let stage = go_on_without_the_last(1, false, Machine::kill).await;
-        stage.holders[2].restart();
-        pause(5000).await;
-        assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
-    });
+    for is_frozen in [false, true] {
+        tell(&["root-goes-on-from-amid-a-run"], move || async move {
+            let leave = if is_frozen { Machine::pause } else { Machine::kill };
+            let stage = go_on_without_the_last(1, false, leave).await;
+            if is_frozen {
+                stage.holders[2].machine.resume()
+            } else {
+                stage.holders[2].restart()
+            }
+            pause(5000).await;
+            assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
+        });
+    }
 }
