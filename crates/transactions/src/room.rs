@@ -35,6 +35,12 @@ impl Transaction {
         self.connection().declare_need(if self.was_vital() { Need::Vital } else { Need::Growth })
     }
 
+    /// A change that may have the last room is of no use without its note in the change feed.
+    pub(crate) fn declare_need_of_note(&self) -> NeedScope {
+        let need = if self.0.has_deleted.get() { Need::Deletion } else { Need::Growth };
+        self.connection().declare_need(if self.was_vital() { Need::Vital } else { need })
+    }
+
     fn was_vital(&self) -> bool {
         self.connection().0.last_vital.get() > self.0.serial
     }

@@ -548,6 +548,7 @@ impl Statement {
     /// Says that it locks rows in order to delete some, so that a full disk lets it.
     pub fn note_deletion(&self) {
         self.0.need.set(Need::Deletion);
+        self.transaction().0.has_deleted.set(true);
     }
 
     /// Inserts or overwrites the latest version.

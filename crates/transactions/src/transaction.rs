@@ -44,6 +44,8 @@ pub struct State {
     /// Above read committed, the one snapshot of all its statements.
     pub(crate) snapshot: RefCell<Option<Arc<Snapshot>>>,
     pub has_read: Cell<bool>,
+    /// It has run a statement that deletes rows.
+    pub has_deleted: Cell<bool>,
     /// It has locked a row that was there before, and that others may want.
     pub has_locked: Cell<bool>,
     rank: Cell<Option<Timestamp>>,
@@ -158,6 +160,7 @@ impl Transaction {
             writer: OnceCell::new(),
             snapshot: RefCell::default(),
             has_read: Cell::new(false),
+            has_deleted: Cell::new(false),
             has_locked: Cell::new(false),
             rank: Cell::new(None),
             has_changed_rows: Cell::new(false),

@@ -150,6 +150,12 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
             }
         }
         SetActions(actions) => publication.actions = actions.unwrap_or(publication.actions),
+        // The stream names publications, so its readers would pass over the changes from before.
+        Rename(_) if env.access.is_captured().await? => {
+            return Err(baton_values::SqlError::unsupported(
+                "renaming a publication while its database has a slot",
+            ));
+        }
         Rename(name) => publication.name.clone_from(name),
         Comment(text) => publication.comment.clone_from(text),
         SetOwner(owner) => give(env, publication, role::resolve(env, owner)?).await?,

@@ -567,3 +567,12 @@ fn nothing_is_published_before_the_level_is_raised() {
         assert_eq!(drain(&new).await, "{ t(*id) +t:1 }");
     });
 }
+
+#[test]
+fn a_publication_keeps_its_name_while_there_is_a_slot() {
+    with_session(async |session| {
+        session.run("CREATE PUBLICATION a; ALTER PUBLICATION a RENAME TO b").await;
+        session.run("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;
+        assert_eq!(session.ask("ALTER PUBLICATION b RENAME TO c").await, "ERROR:  0A000");
+    });
+}

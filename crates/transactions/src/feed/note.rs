@@ -144,7 +144,8 @@ impl Transaction {
     /// The draft changes only at the end, since a rollback removes the pieces of a call that fails.
     async fn store_rest(&self) -> Result<()> {
         let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
-        let room = max_inline(self.node().forest().limits());
+        let (room, _need) =
+            (max_inline(self.node().forest().limits()), self.declare_need_of_note());
         for start in (0..).step_by(room) {
             let piece = self.0.note.borrow().as_ref().and_then(|draft| {
                 let piece = draft.rest.get(start..)?.chunks(room).next()?;
@@ -204,6 +205,7 @@ impl Transaction {
         let mut key = [COVERS; 17];
         key[1..9].copy_from_slice(&node.pipeline.latest().0.to_be_bytes());
         key[9..].copy_from_slice(&self.xid()?.0.to_be_bytes());
+        let _need = self.declare_need_of_note();
         self.put(tree, &key, &value).await
     }
 }
