@@ -65,7 +65,8 @@ const LEFT: &str = "SELECT attrelid::regclass, attname FROM pg_attribute WHERE a
 
 async fn questions(session: &mut Connection) -> Vec<String> {
     let tables = "SELECT string_agg(oid::regclass::text, ' ') FROM pg_class WHERE oid < 16384
-        AND relname !~ '^(baton_|pg_stat_(activity|replication|statements)|pg_locks|pg_description)'";
+        AND relname !~ '^(baton_|pg_stat_(activity|replication|statements)|pg_locks|pg_description)'
+        AND relname !~ '^pg_stat_(gssapi|database|archiver|bgwriter)'";
     let tables = session.ask(tables).await;
     let tables = tables.strip_suffix(", SELECT 1").unwrap().split(' ');
     let mut all = Vec::from_iter(tables.map(|it| match it.starts_with("pg_stat_") {

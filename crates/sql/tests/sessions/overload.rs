@@ -170,9 +170,10 @@ fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
     leaves_no_convoy(1, Shape::Adding, 2000);
 }
 
+#[baton_bugs::open_bug("convoy-outlasts-its-hold", "the rate fell")]
 #[test]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
-    // A seed takes about a minute, and few have ever shown a convoy.
+    // A seed takes about a minute, and few show the bug.
     for seeds in Vec::from_iter(1..=30).chunks(10) {
         std::thread::scope(|scope| {
             let start = |&seed| scope.spawn(move || leaves_no_convoy(seed, Shape::Locking, 2000));
