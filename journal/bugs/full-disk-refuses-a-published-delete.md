@@ -8,8 +8,8 @@
 
 **Cause:** The rows could have the last room, but their note for the change feed counted as growth.
 
-**Fix:** A note may have the room that its transaction's deletes or drops may.
+**Fix:** A note may have the room that its transaction's deletes or drops may. One of 32 KiB or more gets no more than a delete's.
 
-**Test:** That one. Seeds 14 to 21 pass with the fix.
+**Test:** That one.
 
-**Cost:** The note of a transaction that deletes may also hold its other changes.
+**Cost:** The note of a transaction that deletes may also hold its other changes, and a `DELETE` of no rows counts too.

@@ -35,10 +35,15 @@ impl Transaction {
         self.connection().declare_need(if self.was_vital() { Need::Vital } else { Need::Growth })
     }
 
-    /// A change that may have the last room is of no use without its note in the change feed.
-    pub(crate) fn declare_need_of_note(&self) -> NeedScope {
-        let need = if self.0.has_deleted.get() { Need::Deletion } else { Need::Growth };
-        self.connection().declare_need(if self.was_vital() { Need::Vital } else { need })
+    /// A change that may have the last room is of no use without its note in the change feed. Other changes can
+    /// make a note of any length, so only a short one is vital.
+    pub(crate) fn declare_need_of_note(&self, is_short: bool) -> NeedScope {
+        let need = match self.was_vital() {
+            true if is_short => Need::Vital,
+            is_vital if is_vital || self.0.has_deleted.get() => Need::Deletion,
+            _ => Need::Growth,
+        };
+        self.connection().declare_need(need.max(self.connection().0.need.get()))
     }
 
     fn was_vital(&self) -> bool {

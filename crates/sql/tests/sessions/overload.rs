@@ -158,11 +158,16 @@ fn between_machines<T: 'static>(seed: u64, story: impl Future<Output = T> + 'sta
     baton_simhost::run_with(config, story).output
 }
 
-fn leaves_no_convoy(seed: u64, shape: Shape, clients: usize) {
+/// Says whether the rate has come back, and fails if it is far from that.
+fn recovers(seed: u64, shape: Shape, clients: usize) -> bool {
     let [before, after] = between_machines(seed, rates_around_a_long_hold(shape, clients));
     println!("{before} payments a second before, and {after} after");
     assert!(after > before / 4, "the cluster all but stopped");
-    assert!(after > before / 2, "the rate fell");
+    after > before / 2
+}
+
+fn leaves_no_convoy(seed: u64, shape: Shape, clients: usize) {
+    assert!(recovers(seed, shape, clients), "the rate fell");
 }
 
 #[test]
@@ -174,14 +179,16 @@ fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
 #[test]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
     // A seed takes about a minute, and few show the bug.
+    let mut all_recover = true;
     for seeds in Vec::from_iter(1..=30).chunks(10) {
         std::thread::scope(|scope| {
-            let start = |&seed| scope.spawn(move || leaves_no_convoy(seed, Shape::Locking, 2000));
+            let start = |&seed| scope.spawn(move || recovers(seed, Shape::Locking, 2000));
             for run in Vec::from_iter(seeds.iter().map(start)) {
-                run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                all_recover &= run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             }
         });
     }
+    assert!(all_recover, "the rate fell");
 }
 
 #[test]

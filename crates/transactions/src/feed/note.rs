@@ -144,8 +144,10 @@ impl Transaction {
     /// The draft changes only at the end, since a rollback removes the pieces of a call that fails.
     async fn store_rest(&self) -> Result<()> {
         let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
-        let (room, _need) =
-            (max_inline(self.node().forest().limits()), self.declare_need_of_note());
+        let (room, _need) = (
+            max_inline(self.node().forest().limits()),
+            self.declare_need_of_note(self.extent_of_note().length < KEPT_BYTES as u64),
+        );
         for start in (0..).step_by(room) {
             let piece = self.0.note.borrow().as_ref().and_then(|draft| {
                 let piece = draft.rest.get(start..)?.chunks(room).next()?;
@@ -205,7 +207,7 @@ impl Transaction {
         let mut key = [COVERS; 17];
         key[1..9].copy_from_slice(&node.pipeline.latest().0.to_be_bytes());
         key[9..].copy_from_slice(&self.xid()?.0.to_be_bytes());
-        let _need = self.declare_need_of_note();
+        let _need = self.declare_need_of_note(true);
         self.put(tree, &key, &value).await
     }
 }
