@@ -63,3 +63,17 @@ The function's loss was not traced, and no run had `--spread-sessions`.
 Every run had 90% of its rate in the second after the kill's. **The goal of 200 ms is missed on Ferrowing,** whose two million accounts the successor must read anew. The 315 ms came a second after the kill, with links on the first worker. So they now stay off it for 8 s after a change of members, which was not measured.
 
 On six small nodes with 360 connections, 40 ms were added to all that one node sent. The worst second's p99 rose to 1.4 s, was back at 0.2 s five seconds after the fault, and then stayed under 0.52 s. On sixteen with 960 connections, a step from 300 to 3,000 a second had a worst p99 of 0.96 s.
+
+## With the other changes of its time
+
+`69fb0d3f` and 0.8.0 took turns three times on 32 cores, with `workloads/run --threads 12 --seconds 5` and then `kill-busiest`. Both were built incrementally, with no link-time optimization or profile. Cells have the median and the range, in thousands a second. The data was right in all runs.
+
+| | `ledger` | `checkout` | `parcels` | `wholesale` | `api` |
+| --- | --- | --- | --- | --- | --- |
+| PostgreSQL 18, beside the new program | 7.8 (7.6 to 8.1) | 9.9 (8.6 to 10.3) | 17.5 (16.2 to 18.0) | 13.9 (11.8 to 14.0) | 87 (64 to 91) |
+| 0.8.0, three nodes behind the proxy | 2.7 (2.5 to 2.7) | 2.6 (2.4 to 2.8) | 6.7 (5.3 to 6.9) | 6.7 (6.2 to 6.8) | 23 (19 to 24) |
+| New, the same | 11.5 (10.8 to 12.2) | 7.5 (6.3 to 7.8) | 14.6 (13.0 to 15.0) | 12.0 (11.9 to 12.8) | 35 (35 to 39) |
+| 0.8.0, one node behind the proxy | 10.5 (10.1 to 11.4) | 8.0 (7.8 to 8.0) | 15.4 (14.7 to 16.2) | 10.9 (10.9 to 11.7) | 41 (40 to 42) |
+| New, the same | 11.7 (10.9 to 11.7) | 7.8 (7.3 to 8.1) | 14.8 (13.5 to 15.1) | 12.4 (12.2 to 12.9) | 42 (38 to 42) |
+
+**The pause is worse.** The longest wait after the kill was 284, 162 and 297 ms, against 0.8.0's 203, 153 and 79.

@@ -10,6 +10,6 @@
 
 **Fix:** Open.
 
-**Test:** That one, which is expected to fail, with its limit and workload unchanged. It tries 30 seeds, beginning with its old one. Early in 0.9.0 all of them passed, with 0.52 to 1.53 of the earlier rate, though nothing had been aimed at the convoy. Since pacing by congestion, two of the first ten fail again, with 0.44 and 0.46. One of ten also failed with the pace capped at its old 2 ms. Whether the convoy has become worse is not known.
+**Test:** That one, which is expected to fail, with its limit and workload unchanged. It tries 30 seeds, beginning with its old one. Early in 0.9.0 all of them passed, with 0.52 to 1.53 of the earlier rate, though nothing had been aimed at the convoy. Since pacing by congestion, five of the 30 fail, with 0.29 to 0.48. One of ten also failed with the pace capped at its old 2 ms. So it has probably become worse, by a change that was not traced.
 
 **Cost:** None yet.
