@@ -63,6 +63,8 @@ pub struct Options {
     #[arg(long, value_name = "MS", env = "BATON_LOG_SLOW_MS")]
     #[arg(default_value_t = baton_node::SLOW_STATEMENT_MS)]
     log_slow_ms: u64,
+    // It doubles a ledger's rate, but is off since it took a third from Ferrowing's. Turn it on where direct
+    // clients lock the same rows in whole transactions. See journal/routing-by-what-happens.md.
     /// Send direct clients' whole transactions to one node while that serves more, and away from a slow one. Give all nodes the same
     #[arg(long)]
     gather_transactions: bool,
