@@ -140,6 +140,8 @@ pub(crate) struct Peers {
     pub(super) engine: Weak<Engine>,
     pub(super) placement: Placement,
     pub(super) roster: Roster,
+    /// Set once storage is known to say that somebody has listed the sessions.
+    pub(super) noted_listing: tokio::sync::OnceCell<()>,
     pub(super) cache: Cache,
     pub(super) database: Database,
     pub(super) sessions: Arc<Registry>,
@@ -175,6 +177,7 @@ impl Peers {
             engine: Arc::downgrade(engine),
             placement: Placement::default(),
             roster: Roster::default(),
+            noted_listing: Default::default(),
             cache,
             database: database.clone(),
             sessions,

@@ -135,16 +135,21 @@ impl Peers {
         false
     }
 
+    /// Runs `work` to its end, though its caller may stop waiting.
+    async fn to_the_end(
+        self: &Arc<Self>,
+        work: impl AsyncFnOnce(&Self) -> Result<()> + 'static,
+    ) -> Result<()> {
+        let (peers, (done, ended)) = (self.clone(), oneshot::channel());
+        self.life.spawn(async move { drop(done.send(work(&peers).await)) });
+        ended.await.unwrap_or(Err(Error::Evicted))
+    }
+
     /// Runs `work` to its end, but waits only so long for it.
     pub async fn soon(self: &Arc<Self>, work: impl AsyncFnOnce(&Self) -> Result<()> + 'static) {
-        let (peers, (done, ended)) = (self.clone(), oneshot::channel::<()>());
-        self.life.spawn(async move {
-            if let Err(error) = work(&peers).await {
-                tracing::debug!(%error, "a write for a session has failed");
-            }
-            drop(done);
-        });
-        let _goes_on = timeout(PATIENCE, ended).await;
+        if let Ok(Err(error)) = timeout(PATIENCE, self.to_the_end(work)).await {
+            tracing::debug!(%error, "a write for a session has failed");
+        }
     }
 
     /// Call this before the session's proxy is given its ticket. On a full disk it goes on without an entry.
@@ -194,14 +199,22 @@ impl Peers {
     }
 
     /// Call this before a listing, which may leave out a session that has no entry. Only the first one writes.
-    pub async fn note_listing(self: &Arc<Self>) {
-        let note = async |peers: &Self| match peers.database.has_stored_ending(THE_UNKNOWN).await? {
-            true => Ok(()),
-            false => peers.database.store_endings(&[THE_UNKNOWN]).await,
-        };
-        if self.has_roll() {
-            self.soon(note).await;
+    pub async fn note_listing(self: &Arc<Self>) -> Result<()> {
+        if !self.has_roll() || self.noted_listing.initialized() {
+            return Ok(());
         }
+        // The note can be read here before it is durable, so a second listing waits for the first one's write.
+        let noting = self.to_the_end(async |peers| {
+            let note = async || match peers.database.has_stored_ending(THE_UNKNOWN).await? {
+                true => Ok(()),
+                false => peers.database.store_endings(&[THE_UNKNOWN]).await,
+            };
+            peers.noted_listing.get_or_try_init(note).await.copied()
+        });
+        if planted!("listing-does-not-wait-for-its-note") {
+            return timeout(PATIENCE, noting).await.unwrap_or(Ok(()));
+        }
+        noting.await
     }
 
     /// For a session with no entry, which only the keepers have listed since it lost its node.
@@ -269,15 +282,13 @@ impl Peers {
     /// a node goes on there until it is signalled.
     pub async fn end_for_good(self: &Arc<Self>, sessions: Vec<(i32, u64)>) -> Result<()> {
         // The asker may be such a session, or be cancelled, and so stop waiting.
-        let (peers, (done, ended)) = (self.clone(), oneshot::channel());
-        let ending = async move {
+        self.to_the_end(async move |peers| {
             peers.database.store_endings(&Vec::from_iter(sessions.iter().map(|it| it.1))).await?;
             sessions.iter().for_each(|it| peers.tell_keepers(Whereabouts::Ended(it.1)));
             let enrolled = sessions.iter().filter(|_| peers.has_roll());
             try_join_all(enrolled.map(|&(pid, origin)| peers.remove_entry(pid, origin))).await?;
             Ok(())
-        };
-        self.life.spawn(async move { drop(done.send(ending.await)) });
-        ended.await.unwrap_or(Err(Error::Evicted))
+        })
+        .await
     }
 }

@@ -96,7 +96,8 @@ impl Environment {
         {
             let (time, listing) =
                 (self.store_transaction_time(), self.service.peers.note_listing());
-            Box::pin(futures::future::join(time, listing)).await;
+            let both = Box::pin(futures::future::join(time, listing));
+            self.connection.interruptible(both).await.or_sql()?.1.or_sql()?;
             let sessions = self.sessions_anywhere(Which::All).await?;
             self.listed_sessions.replace(Some(sessions));
         }
