@@ -41,3 +41,7 @@ The books were checked once for all the new program's runs, and were correct.
 - **A proxy's machine is near its link's limit.** At 14,000 transactions a second each, they took in 43,000 packets a second and sent 31,000, which trunks would cut.
 
 Next time, measure what the hosts take first, and replace the starved machines before any load.
+
+## The second run
+
+The question is the same, on machines that are first checked for stolen cores. It adds two: whether pacing costs anything flat out, and what the waiting clients of a convoy wait for.

@@ -1,6 +1,7 @@
 //! A session keeps its process ID for life, and one that a listing has left out never goes on.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::PASSWORD;
 use crate::raw::{Raw, opening, query, startup};
@@ -254,6 +255,41 @@ fn one_that_is_on_no_node_during_finalize_does_not_come_back_unlisted() {
     miss_finalize(true, None);
     let bug = Some("session-without-an-entry-always-comes-back");
     assert!(std::panic::catch_unwind(|| miss_finalize(true, bug)).is_err());
+}
+
+#[test]
+fn it_is_not_left_out_until_storage_has_confirmed_the_first_listings_note() {
+    list_on_stalled_storage(None);
+    let bug = Some("listing-does-not-wait-for-its-note");
+    assert!(std::panic::catch_unwind(|| list_on_stalled_storage(bug)).is_err());
+}
+
+fn list_on_stalled_storage(bug: Option<&str>) {
+    tell_in_release(-1, 0, bug, async move |stage| {
+        let (mut client, _) = stage.worker().await;
+        stage.roll().await;
+        let pid = client.value(PID).await;
+        stage.proxy.machine.pause();
+        stage.lose_all_nodes().await;
+        stage.finalize().await;
+        let mut operator = stage.direct().await;
+        operator.say("SELECT 1 FROM paid").await;
+        let (disk, stall) = (stage.cluster.storage.disk(), Duration::from_secs(4));
+        disk.set_delay(Some(baton_simhost::Delay::exactly_micros(stall.as_micros() as u64)));
+        let began = baton_host::now();
+        let list = async {
+            assert_eq!(operator.names_of(&pid).await, "none");
+            assert!(began.elapsed() >= stall, "it was left out before storage said so");
+        };
+        let mend = async {
+            millis(3000).await;
+            disk.set_delay(None);
+        };
+        futures::join!(list, mend);
+        stage.lose_all_nodes().await;
+        stage.proxy.machine.resume();
+        assert_eq!(client.say(PID).await, "E(57P01) closed");
+    });
 }
 
 #[test]
