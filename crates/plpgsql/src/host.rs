@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::Declared;
 use baton_query::{Column, Environment, Execution, Prepared, Variables};
-use baton_syntax::{DeclaredType, Movement, Query, Statement};
+use baton_syntax::{DeclaredType, Movement, Outline, Query, Statement};
 use baton_values::{Result, SqlError, Text, Value};
 
 /// A session, as its innermost frame sees it.
@@ -43,6 +43,7 @@ pub trait Host {
     async fn run_utility(
         &self,
         statement: &Statement,
+        outline: &Outline,
         variables: &dyn Variables,
     ) -> Result<UtilityResult>;
 

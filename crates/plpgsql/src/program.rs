@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 
 use baton_catalog::{Declared, Language};
 use baton_syntax::plpgsql::{Conflicts, Level};
-use baton_syntax::{Movement, Statement};
+use baton_syntax::{Movement, Outline, Statement};
 use baton_values::meter::metered;
 use baton_values::{Result, SqlError, SqlState, Text, Type, Value};
 
@@ -61,7 +61,7 @@ pub(crate) struct Piece {
     /// An expression's starts with `SELECT`.
     pub text: Text,
     pub scope: Scope,
-    pub parsed: OnceLock<Statement>,
+    pub parsed: OnceLock<(Statement, Outline)>,
 }
 
 #[derive(Debug)]
@@ -214,10 +214,15 @@ impl From<Slot> for Target {
 impl Piece {
     /// SQL that Baton lacks is refused only here, so that it may stand in a branch that never runs.
     pub fn statement(&self, program: &Program) -> Result<&Statement> {
+        self.outlined(program).map(|(statement, _)| statement)
+    }
+
+    /// As [`Program::parse_outlined`] gives it.
+    pub fn outlined(&self, program: &Program) -> Result<&(Statement, Outline)> {
         if let Some(statement) = self.parsed.get() {
             return Ok(statement);
         }
-        let statement = program.parse(&self.text)?.pop().expect("a piece is not empty");
+        let statement = program.parse_outlined(&self.text)?.pop().expect("a piece is not empty");
         Ok(self.parsed.get_or_init(|| statement))
     }
 }
@@ -231,6 +236,17 @@ pub(crate) fn unplaced(mut error: SqlError) -> SqlError {
 impl Program {
     pub(crate) fn parse(&self, text: &str) -> Result<Vec<Statement>> {
         metered(|| baton_syntax::parse_in(&self.database, text)).map_err(unplaced)
+    }
+
+    /// A query's outline may be empty, since only other statements are audited by theirs.
+    pub(crate) fn parse_outlined(&self, text: &str) -> Result<Vec<(Statement, Outline)>> {
+        let statements = self.parse(text)?;
+        let outlines = match statements.iter().all(|it| matches!(it, Statement::Query(_))) {
+            true => Vec::new(),
+            false => metered(|| baton_syntax::parse_with_outlines(&self.database, text))?.1,
+        };
+        let outlines = outlines.into_iter().chain(std::iter::repeat_with(Outline::default));
+        Ok(statements.into_iter().zip(outlines).collect())
     }
 
     /// One with no code yet, and the scope in which its parameters are in sight.

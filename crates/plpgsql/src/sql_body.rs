@@ -27,10 +27,10 @@ pub fn compile_sql(database: &str, mut signature: Signature, routine: &Routine) 
     let has_result = signature.result.ty != Type::Void;
     let (mut program, scope) =
         Program::new(database, signature, Language::Sql, Conflicts::UseColumn);
-    let mut statements = program.parse(&routine.body)?;
+    let mut statements = program.parse_outlined(&routine.body)?;
     for sql in routine.statements() {
-        statements.extend(program.parse(&sql.text)?);
-        if let Some(Statement::Query(query)) = statements.last_mut() {
+        statements.extend(program.parse_outlined(&sql.text)?);
+        if let Some((Statement::Query(query), _)) = statements.last_mut() {
             query.stored = Some(Box::new(sql.clone()));
         }
     }

@@ -180,13 +180,21 @@ impl Environment {
     ) {
         let audited = self.audited();
         if audited != Audited::Nothing && audited >= Audited::needed_for(statement, plan) {
-            self.enter_statement(statement, outline, plan, is_forwarded);
+            self.enter_statement("statement", statement, outline, plan, is_forwarded);
+        }
+    }
+
+    /// Call this before a routine runs a statement that is no query.
+    pub fn audit_nested(&self, statement: &Statement, outline: &Outline) {
+        if self.audited_within() >= Audited::needed_for(statement, None) {
+            self.enter_statement("nested statement", statement, outline, None, false);
         }
     }
 
     #[cold]
     fn enter_statement(
         &self,
+        event: &'static str,
         statement: &Statement,
         outline: &Outline,
         plan: Option<&Plan>,
@@ -200,7 +208,7 @@ impl Environment {
             text = format!("{text}: {}", prepared.source.outline.text);
         }
         self.audit(AuditEntry {
-            event: "statement",
+            event,
             statement: Some(&text),
             relations: plan.and_then(|it| self.names_in(it)),
             forwarded: is_forwarded.then_some(true),

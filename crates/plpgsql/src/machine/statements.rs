@@ -1,7 +1,7 @@
 //! Runs a body's statements of SQL, written out or computed, and takes their rows where they belong.
 
 use baton_query::{Command, Variables};
-use baton_syntax::{Ddl, Statement, ast};
+use baton_syntax::{Ddl, Outline, Statement, ast};
 use baton_values::{Result, SqlError, Text, Type, Value, sql_error};
 
 use super::rows::Rows;
@@ -72,11 +72,11 @@ impl<H: Host> Machine<H> {
     async fn start_static(&mut self, host: &H, program: &Program, id: PieceId) -> Result<Rows> {
         let piece = &program.pieces[id.0];
         self.position.sql.replace(Some(piece.text.clone()));
-        let query = match piece.statement(program)? {
-            Statement::Query(query) => query,
+        let query = match piece.outlined(program)? {
+            (Statement::Query(query), _) => query,
             other => {
                 // The query within it may read any variable.
-                let has_query = matches!(other, Statement::Ddl(ddl)
+                let has_query = matches!(&other.0, Statement::Ddl(ddl)
                     if matches!(&**ddl, Ddl::CreateTable(it) if it.from_query.is_some()));
                 self.require_whole(|_| has_query)?;
                 return Box::pin(start_once(host, other, &self.in_sight(program, id))).await;
@@ -118,7 +118,7 @@ impl<H: Host> Machine<H> {
         let (text, using) = self.pop_command(host, using)?;
         self.position.sql.replace(Some(text.clone()));
         let mut rows = Rows::default();
-        for statement in program.parse(&text)? {
+        for statement in program.parse_outlined(&text)? {
             std::mem::take(&mut rows).discard(host.env()).await?;
             host.pace().await?;
             rows = start_once(host, &statement, &using).await?;
@@ -207,11 +207,11 @@ impl<H: Host> Machine<H> {
 /// Starts a statement whose plan is not kept.
 async fn start_once(
     host: &impl Host,
-    statement: &Statement,
+    (statement, outline): &(Statement, Outline),
     variables: &dyn Variables,
 ) -> Result<Rows> {
     let Statement::Query(query) = statement else {
-        return host.run_utility(statement, variables).await.map(Rows::of_utility);
+        return host.run_utility(statement, outline, variables).await.map(Rows::of_utility);
     };
     let plan = host.plan(query, variables).await?;
     let prepared = plan.prepared();

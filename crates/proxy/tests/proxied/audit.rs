@@ -131,3 +131,26 @@ fn code_hides_no_table_that_it_reads_or_writes() {
         }
     });
 }
+
+#[test]
+fn code_hides_no_other_statement() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let who = whose(stage, &mut client).await;
+        let routine =
+            "CREATE FUNCTION wipe() RETURNS void LANGUAGE sql AS 'SELECT 1; TRUNCATE paid'";
+        assert_eq!(client.say(routine).await, "C Z(I)");
+        for (level, body, shown, count) in [
+            ("none", "GRANT SELECT ON paid TO PUBLIC", "GRANT SELECT ON paid TO PUBLIC", 1),
+            ("none", "CREATE ROLE r PASSWORD 'sesame'", "CREATE ROLE r PASSWORD $1", 1),
+            ("none", "EXECUTE 'SELECT 1; DROP ROLE ' || 'r'", "DROP ROLE r", 1),
+            ("none", "PERFORM wipe()", "TRUNCATE paid", 1),
+            ("mod", "NOTIFY all_paid, 'sesame'", "NOTIFY all_paid", 0),
+            ("all", "NOTIFY all_paid, 'sesame'", "NOTIFY all_paid, $1", 1),
+        ] {
+            let block = format!("SET log_statement = '{level}'; DO $$ BEGIN {body}; END $$");
+            assert_eq!(client.say(&block).await, "C C Z(I)", "{body}");
+            assert_eq!(take(stage, &["nested statement", &who, shown]).len(), count, "{body}");
+        }
+    });
+}

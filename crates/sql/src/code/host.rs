@@ -7,7 +7,7 @@ use baton_catalog::{Declared, OrSqlError};
 use baton_model::Timestamp;
 use baton_plpgsql::{Host, Machine, Moved, Planned, Returned, UtilityResult};
 use baton_query::{Execution, Prepared, Variables};
-use baton_syntax::{DeclaredType, Movement, Query, Statement};
+use baton_syntax::{DeclaredType, Movement, Outline, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{ErrorCause, Result, SqlError, SqlState, Text, Value, check_room};
 
@@ -217,6 +217,7 @@ impl Host for Frame {
     async fn run_utility(
         &self,
         statement: &Statement,
+        outline: &Outline,
         variables: &dyn Variables,
     ) -> Result<UtilityResult> {
         if !matches!(statement, Statement::Command(it) if matches!(**it, baton_syntax::Command::Show(_)))
@@ -227,6 +228,7 @@ impl Host for Frame {
             Statement::Command(it) if matches!(**it, baton_syntax::Command::Notify { .. }) => {}
             _ => self.require_session("a statement that is no query")?,
         }
+        self.runner.env.audit_nested(statement, outline);
         self.runner.run_nested(statement, variables).await
     }
 
