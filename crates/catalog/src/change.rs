@@ -103,6 +103,9 @@ impl Access {
         let old = store.get::<Relation>(&key).await?;
         if keeps_audiences {
             Box::pin(self.keep_audiences(&mut relation, old.as_ref())).await?;
+            if old.is_some() {
+                Box::pin(self.revise(relation.oid, false)).await?;
+            }
         }
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
         self.require_room(what, old.as_ref(), &relation)?;
@@ -146,6 +149,7 @@ impl Access {
         store.delete(&store::relation_key(relation.oid)).await?;
         self.note_change(relation.oid, || [Some(Definition::Relation(relation.clone())), None]);
         store.delete(&store::survey_key(relation.oid)).await?;
+        Box::pin(self.revise(relation.oid, true)).await?;
         self.free(relation).await
     }
 
@@ -174,6 +178,7 @@ impl Access {
         self.lock_directory().await?;
         let mut directory = Directory::clone(&self.directory());
         let outcome = change(&mut directory)?;
+        Box::pin(self.revise_directory(&directory)).await?;
         self.store_directory(&self.directory(), &directory).await.map(|()| outcome)
     }
 

@@ -23,6 +23,7 @@ mod past;
 mod plans;
 mod postponed;
 mod publishing;
+mod revisions;
 mod routines;
 mod schema;
 mod shelves;

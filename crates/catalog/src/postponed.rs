@@ -226,6 +226,7 @@ impl Access {
         self.require_room("this transaction's changes of roles", None, &changes.roles)?;
         self.transaction().xid().or_sql()?;
         self.changed();
+        Box::pin(self.revise_directory(&directory)).await?;
         store.put(&store.postponed_key().expect("it has an ID"), &changes).await?;
         self.refresh().await
     }

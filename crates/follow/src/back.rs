@@ -9,6 +9,7 @@ use crate::client::{Connection, Purpose};
 use crate::progress::{Phase, Progress};
 use crate::source::{self, Snapshot};
 use crate::sql::literal;
+use crate::table::Shapes;
 use crate::{Follower, Result, catalog, schema};
 
 /// Makes the publication and the slot, unless the source can't be written to. `back` has the sides swapped.
@@ -49,7 +50,7 @@ pub async fn open(back: &Follower, forward: &Progress) -> Result<bool> {
     let progress =
         Progress { id, source: identity, phase: Phase::Following, epoch: 0, publication, position };
     progress.store(&mut target).await?;
-    record_tables(&mut source, &mut target).await?;
+    record_tables(back, &mut source, &mut target).await?;
     target.run("SET LOCAL search_path = ''").await?;
     for difference in schema::new_differences(&mut source, &mut target).await? {
         target
@@ -59,8 +60,34 @@ pub async fn open(back: &Follower, forward: &Progress) -> Result<bool> {
     target.run("COMMIT").await.map(|_| true)
 }
 
-async fn record_tables(source: &mut Connection, target: &mut Connection) -> Result<()> {
-    for catalog::Listed { oid, name, storage, .. } in catalog::tables(source).await? {
+/// Also says which of them can't be written to as they are.
+async fn record_tables(
+    back: &Follower,
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<()> {
+    source.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+    let (tables, mut shapes) =
+        (catalog::tables(source).await?, Shapes::read(source, target).await?);
+    source.run("ROLLBACK").await?;
+    let stand_ins = shapes.stand_ins();
+    shapes.admit(&stand_ins);
+    for (table, column) in stand_ins {
+        let row = format!(
+            "INSERT INTO baton_follow.stand_ins SELECT attrelid, attnum FROM pg_catalog.pg_attribute
+             WHERE attrelid = {}::regclass AND attname = {}",
+            literal(table),
+            literal(column)
+        );
+        target.run(&row).await?;
+    }
+    for table in tables {
+        if let Err(difference) = shapes.table(&table) {
+            back.say(format_args!(
+                "note: the way back, whose target is the old database, will stop until this is mended: {difference}"
+            ));
+        }
+        let catalog::Listed { oid, name, storage, .. } = table;
         let [schema, name, storage] = [name.schema, name.name, storage].map(literal);
         let row = format!(
             "INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, 0, {storage})"

@@ -24,7 +24,7 @@ pub struct Listed {
     pub escapes_stream: bool,
 }
 
-/// A domain counts as its base type.
+/// A domain counts as its base type, and the array of one as the array of that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Type {
     pub name: Name,
@@ -35,6 +35,9 @@ pub struct Type {
 pub struct Column {
     pub name: String,
     pub ty: Type,
+    /// What PostgreSQL's stream would call its type, if that is another. It has no domain's modifier, and
+    /// keeps the array of a domain. Values are cast to this.
+    pub alias: Option<Type>,
     pub kind: Kind,
 }
 
@@ -66,32 +69,29 @@ const IS_EXACT: &str = r"d.adbin::text !~ ':varattno -' AND NOT EXISTS (
         AND p.proname ~ '^(int[248]+(pl|mi|mul|um)?|numeric(_(add|sub|mul|uminus))?|textcat)$'
     WHERE p.oid IS NULL)";
 
-/// The versions of the labels of each enum that the table `c` holds, at any depth.
-const LABELS: &str = "WITH RECURSIVE held(oid) AS (
+/// The versions of the table `c`, of its schema `n`, and of the labels and fields that its rows hold at any depth.
+const VERSIONS: &str = "n.xmin, c.xmin, (
+    WITH RECURSIVE held(oid) AS (
         SELECT c.reltype UNION SELECT part FROM held JOIN pg_type t USING (oid), LATERAL (
             VALUES (t.typelem), (t.typbasetype) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
         ) parts(part) WHERE part >= 10000)
-    SELECT string_agg(e.xmin::text, ' ' ORDER BY e.oid) FROM held JOIN pg_enum e ON e.enumtypid = held.oid";
-
-/// Baton's catalogs have no versions. A table with a column of a user's type counts as holding every enum.
-const VERSIONS_IN_BATON: &str = "baton_revision(c.oid), n.nspname, c.relname, string_agg(a.attname, ' ' ORDER BY a.attnum),
-    CASE WHEN max(a.atttypid) >= 10000 THEN (SELECT string_agg(enumlabel, ' ' ORDER BY enumtypid, enumsortorder) FROM pg_enum) END";
+    SELECT string_agg(version::text, ' ' ORDER BY t.oid, place) FROM held JOIN pg_type t USING (oid), LATERAL (
+        SELECT e.xmin, e.oid::bigint FROM pg_enum e WHERE enumtypid = t.oid
+        UNION ALL SELECT a.xmin, attnum FROM pg_attribute a WHERE attrelid = t.typrelid AND attnum > 0
+    ) parts(version, place))";
 
 /// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
     let (is_exact, versions) = match source.is_baton {
-        true => ("false", VERSIONS_IN_BATON.to_owned()),
-        false => (
-            IS_EXACT,
-            format!("n.xmin, c.xmin, string_agg(a.xmin::text, ' ' ORDER BY a.attnum), ({LABELS})"),
-        ),
+        true => ("false", "baton_revision(c.oid)"),
+        false => (IS_EXACT, VERSIONS),
     };
     let sql = format!(
         "SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u'
              OR EXISTS (SELECT FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
-                 WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({is_exact})), (
-             SELECT md5(concat_ws(' ', {versions}))
-             FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
+                 WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({is_exact})),
+             md5(concat_ws(' ', {versions}))
          FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
          WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages, c.oid"
     );
@@ -123,15 +123,30 @@ impl Listed {
     }
 }
 
-async fn base_type(server: &mut Connection, mut oid: String) -> Result<Name> {
+/// A column's type and its alias. They have the column's own modifier, unless a domain gives the type one.
+async fn base_types(
+    server: &mut Connection,
+    mut oid: String,
+    mut modifier: i32,
+) -> Result<[Type; 2]> {
+    let (own_modifier, mut array_of_domain) = (modifier, None);
     loop {
         let sql = format!(
-            "SELECT (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = typnamespace), typname, typbasetype
-             FROM pg_catalog.pg_type WHERE oid = {oid}"
+            "SELECT (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = typnamespace), typname, typbasetype, typtypmod,
+                 (SELECT oid FROM pg_catalog.pg_type e WHERE e.oid = t.typelem AND e.typbasetype <> 0)
+             FROM pg_catalog.pg_type t WHERE oid = {oid}"
         );
-        match server.one(&sql).await? {
-            [schema, name, base] if base == "0" => return Ok(Name { schema, name }),
-            [.., base] => oid = base,
+        let [schema, name, base, base_modifier, item] = server.one(&sql).await?;
+        if base != "0" {
+            (oid, modifier) = (base, parse(&base_modifier)?);
+        } else if !item.is_empty() && array_of_domain.is_none() {
+            (oid, array_of_domain) = (item, Some(Name { schema, name }));
+        } else {
+            let name = if array_of_domain.is_some() { format!("_{name}") } else { name };
+            let name = Name { schema, name };
+            let alias =
+                Type { name: array_of_domain.unwrap_or(name.clone()), modifier: own_modifier };
+            return Ok([Type { name, modifier }, alias]);
         }
     }
 }
@@ -160,8 +175,10 @@ impl Shape {
         for [table, number, name, ty, modifier, not_null, generated, identity] in
             server.rows(&sql).await?
         {
-            if !types.contains_key(&ty) {
-                types.insert(ty.clone(), base_type(server, ty.clone()).await?);
+            let declared = (ty, parse(&modifier)?);
+            if !types.contains_key(&declared) {
+                let found = base_types(server, declared.0.clone(), declared.1).await?;
+                types.insert(declared.clone(), found);
             }
             let kind = match (&*generated, &*identity) {
                 ("", "a") => Kind::Identity,
@@ -169,8 +186,9 @@ impl Shape {
                 _ => Kind::Generated,
             };
             never_null.extend((not_null == "t").then(|| ((table.clone(), number), name.clone())));
-            let ty = Type { name: types[&ty].clone(), modifier: parse(&modifier)? };
-            shapes.entry(table).or_default().columns.push(Column { name, ty, kind });
+            let [ty, alias] = types[&declared].clone();
+            let alias = Some(alias).filter(|it| *it != ty);
+            shapes.entry(table).or_default().columns.push(Column { name, ty, alias, kind });
         }
         let sql = format!(
             "SELECT indrelid, indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL
@@ -198,10 +216,28 @@ impl Shape {
         Ok(server.rows(&sql).await?.into_iter().map(named).collect())
     }
 
+    /// Lets those of the table's columns take `text` for which the source has that in place of their type.
+    pub fn admit(&mut self, table: &Name, stand_ins: &[(Name, String)]) {
+        for column in &mut self.columns {
+            if stand_ins.iter().any(|(of, name)| (of, name) == (table, &column.name)) {
+                column.alias.get_or_insert(std::mem::replace(&mut column.ty, Type::text()));
+            }
+        }
+    }
+
     /// The sets of columns that each name one row.
     pub fn keys(&self) -> impl Iterator<Item = &Vec<String>> {
         self.unique.iter().flatten()
     }
+}
+
+/// The tables and columns of a way back's target that were moved into `text`.
+pub async fn stand_ins(target: &mut Connection) -> Result<Vec<(Name, String)>> {
+    let sql = "SELECT n.nspname, c.relname, a.attname
+        FROM baton_follow.stand_ins JOIN pg_catalog.pg_attribute a USING (attrelid, attnum)
+        JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace";
+    let named = |[schema, name, column]: [String; 3]| (Name { schema, name }, column);
+    Ok(target.rows(sql).await?.into_iter().map(named).collect())
 }
 
 pub async fn is_empty(server: &mut Connection, table: &Name) -> Result<bool> {
@@ -209,6 +245,10 @@ pub async fn is_empty(server: &mut Connection, table: &Name) -> Result<bool> {
 }
 
 impl Type {
+    pub fn text() -> Self {
+        Self { name: Name { schema: "pg_catalog".into(), name: "text".into() }, modifier: -1 }
+    }
+
     fn built_in(&self) -> &str {
         if self.name.schema == "pg_catalog" { &self.name.name } else { "" }
     }

@@ -161,6 +161,7 @@ impl Moment {
     ) -> Result<Verdict> {
         let [mut source, mut target] = self.enter(follower).await?;
         let mut shapes = Shapes::read(&mut source, &mut target).await?;
+        shapes.admit(&catalog::stand_ins(&mut target).await?);
         shapes.target.values_mut().for_each(|shape| shape.triggers.clear());
         let tables =
             Vec::from_iter(catalog::tables(&mut source).await?.into_iter().filter(is_wanted));

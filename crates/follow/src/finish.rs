@@ -53,8 +53,11 @@ async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec
         }
     }
     let mut altered = schema::altered_tables(source, &mut target).await?;
-    altered.retain(|it| !it.escapes_stream);
-    altered.extend(catalog::tables(source).await?.into_iter().filter(|it| it.escapes_stream));
+    // The target may print a text otherwise once it has read it as its own type.
+    let stand_ins = catalog::stand_ins(&mut target).await?;
+    let escapes = |it: &Listed| it.escapes_stream || stand_ins.iter().any(|(of, _)| *of == it.name);
+    altered.retain(|it| !escapes(it));
+    altered.extend(catalog::tables(source).await?.into_iter().filter(escapes));
     let is_doubtful = |table: &Listed| compares || altered.iter().any(|it| it.oid == table.oid);
     if !compares && altered.is_empty() {
         return Ok(Vec::new());

@@ -20,6 +20,7 @@ const SCHEMA: &str = "CREATE SCHEMA baton_follow;
         copied_at bigint, storage text);
     CREATE TABLE baton_follow.ranges (epoch bigint, number bigint, PRIMARY KEY (epoch, number));
     CREATE TABLE baton_follow.steps (number int PRIMARY KEY, stage text NOT NULL, statement text NOT NULL);
+    CREATE TABLE baton_follow.stand_ins (attrelid oid NOT NULL, attnum int2 NOT NULL);
     CREATE TABLE baton_follow.accepted (difference text NOT NULL);";
 
 const COLUMNS: &str = "id, source, phase, epoch, publication, coalesce(lsn, 0)";

@@ -6,7 +6,7 @@ use baton_pgoutput::{Datum, Oid};
 use bytes::BufMut;
 
 use crate::Result;
-use crate::catalog::{Column, Kind, Listed, Shape};
+use crate::catalog::{Column, Kind, Listed, Shape, Type};
 use crate::client::Connection;
 use crate::failure::stop;
 use crate::sql::{Name, list, quote};
@@ -72,9 +72,28 @@ pub struct Shapes {
 impl Shapes {
     /// The source must be read at the snapshot at which its tables are listed.
     pub async fn read(source: &mut Connection, target: &mut Connection) -> Result<Self> {
-        let (source, target) =
+        let (source, mut target) =
             futures::try_join!(Shape::read_all(source), Shape::read_all(target))?;
+        // Both sides' domains are known here, so their modifiers must agree.
+        target.values_mut().flat_map(|it| &mut it.columns).for_each(|it| it.alias = None);
         Ok(Self { source, target })
+    }
+
+    /// The tables and columns that are `text` only on the source.
+    pub fn stand_ins(&self) -> Vec<(Name, String)> {
+        let mut found = Vec::new();
+        for (table, shape) in &self.target {
+            let theirs = self.source.get(table).map_or(&[][..], |it| &it.columns);
+            for own in shape.columns.iter().filter(|it| !it.ty.holds(&Type::text())) {
+                let is_text = theirs.iter().any(|it| it.name == own.name && it.ty == Type::text());
+                found.extend(is_text.then(|| (table.clone(), own.name.clone())));
+            }
+        }
+        found
+    }
+
+    pub fn admit(&mut self, stand_ins: &[(Name, String)]) {
+        self.target.iter_mut().for_each(|(name, shape)| shape.admit(name, stand_ins));
     }
 
     pub fn table(&self, Listed { oid, name, .. }: &Listed) -> Result<Table> {
@@ -111,13 +130,13 @@ impl Table {
         let name = source.name.clone();
         let Some(target) = target else { stop!("the target has no table {name}") };
         let (mut columns, mut differences) = (Vec::new(), Vec::new());
-        for Column { name: column, ty, kind } in &source.columns {
+        for Column { name: column, ty, kind, .. } in &source.columns {
             let shown = quote(column);
             let Some(own) = target.columns.iter().find(|own| own.name == *column) else {
                 differences.push(format!("the target lacks its column {shown} of type {ty}"));
                 continue;
             };
-            if !own.ty.holds(ty) {
+            if !own.ty.holds(ty) && own.alias.as_ref() != Some(ty) {
                 differences.push(format!(
                     "its column {shown} is {ty} on the source, and {} on the target",
                     own.ty
@@ -166,7 +185,8 @@ impl Table {
     /// A given value, as its column's type. It has no modifier, since a cast would cut what is too long.
     fn value(&self, place: usize) -> String {
         let column = place.checked_sub(self.columns.len()).map_or(place, |part| self.key[part]);
-        let Name { schema, name } = &self.columns[column].ty.name;
+        let Column { ty, alias, .. } = &self.columns[column];
+        let Name { schema, name } = &alias.as_ref().unwrap_or(ty).name;
         format!("v.c{place}::{}.{}", quote(schema), quote(name))
     }
 

@@ -6,6 +6,7 @@
 //! | `b`, first OID of a [shelf](crate::shelves), transaction ID | that ID, as a stamp of that shelf |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
+//! | `e`, OID | the ID of the last transaction that [changed](crate::revisions) that object |
 //! | `f`, OID | a [`Routine`] |
 //! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
 //! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
@@ -143,6 +144,10 @@ pub(crate) fn due_key(table: Oid) -> Vec<u8> {
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
     [&[RELATION_PREFIX], &oid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn revision_key(oid: Oid) -> Vec<u8> {
+    [b"e", &oid.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn routine_key(oid: Oid) -> Vec<u8> {

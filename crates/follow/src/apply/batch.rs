@@ -299,6 +299,7 @@ impl Cutter {
             Some(name) => Ok(Column {
                 name: it.name,
                 ty: Type { name: name.clone(), modifier: it.modifier },
+                alias: None,
                 kind: Kind::Plain,
             }),
             None => stop!("the source has sent a column before its type's description"),

@@ -54,7 +54,10 @@ impl Tables {
                 continue;
             }
             let Described { oid, name, .. } = &**described;
-            let table = Table::new(described, Shape::read(target, name).await?.as_ref())?;
+            let (mut shape, stand_ins) =
+                (Shape::read(target, name).await?, catalog::stand_ins(target).await?);
+            shape.iter_mut().for_each(|it| it.admit(name, &stand_ins));
+            let table = Table::new(described, shape.as_ref())?;
             if target
                 .run(&format!("SELECT FROM baton_follow.tables WHERE source_oid = {oid}"))
                 .await?

@@ -20,8 +20,12 @@ const DIGITS: [u8; 6] = *b"012345";
 type Rows = BTreeMap<u8, [u8; 3]>;
 
 fn table() -> Table {
-    let column =
-        |name: &str| Column { name: name.into(), ty: built_in("text", -1), kind: Kind::Plain };
+    let column = |name: &str| Column {
+        name: name.into(),
+        ty: built_in("text", -1),
+        alias: None,
+        kind: Kind::Plain,
+    };
     let name = Name { schema: "public".into(), name: "t".into() };
     Table {
         oid: 1,

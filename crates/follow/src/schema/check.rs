@@ -105,9 +105,7 @@ pub async fn database_rights(
              FROM pg_database, aclexplode(datacl) {own} AND grantee NOT IN (datdba, 10)"
         ),
     ];
-    // Baton has no `aclexplode`, so a database with rights of its own is left to its owner.
-    let wanted = queries.len() - usize::from(source.is_baton);
-    sentences(source, &queries[..wanted]).await
+    sentences(source, &queries).await
 }
 
 /// The roles that own something or have rights in the source's database, with their members, unless the target
@@ -125,7 +123,8 @@ pub async fn missing_roles(
     let users = match source.is_baton {
         true => format!(
             "SELECT oid FROM pg_roles WHERE strpos({}, ' ' || quote_ident(rolname)) > 0
-             UNION SELECT datdba FROM pg_database WHERE datname = current_database() AND datdba <> 10",
+             UNION SELECT datdba FROM pg_database WHERE datname = current_database() AND datdba <> 10
+             UNION SELECT grantee FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND grantee > 10",
             literal(script)
         ),
         false => "SELECT refobjid FROM pg_shdepend

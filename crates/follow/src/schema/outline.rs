@@ -1,15 +1,33 @@
 //! Finds how two schemas differ, since the stream says nothing of DDL.
 //!
-//! An outline has a line for each object. Expressions are left out, since the two sides print them differently.
+//! An outline has a line for each object, and the order of each relation's columns and each enum's labels.
+//! Expressions are left out, since the two sides print them differently.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Result;
 use crate::catalog::{self, Listed};
 use crate::client::Connection;
 use crate::sql::{IS_USERS, list};
 
-pub struct Outline(BTreeSet<String>);
+pub struct Outline {
+    lines: BTreeSet<String>,
+    members: BTreeMap<String, Vec<String>>,
+}
+
+/// The names of the columns of `relation` that have these numbers.
+fn columns(relation: &str, numbers: &str) -> String {
+    format!(
+        "' (' || coalesce((SELECT string_agg(coalesce(a.attname::text, 'an expression'), ', ' ORDER BY place)
+             FROM unnest({numbers}) WITH ORDINALITY u (number, place)
+             LEFT JOIN pg_attribute a ON a.attrelid = {relation} AND a.attnum = number), '') || ')'"
+    )
+}
+
+/// The words, if the condition holds.
+fn flag(condition: &str, words: &str) -> String {
+    format!("CASE WHEN {condition} THEN ' {words}' ELSE '' END")
+}
 
 impl Outline {
     pub async fn read(server: &mut Connection) -> Result<Self> {
@@ -17,59 +35,155 @@ impl Outline {
         let relation = "n.nspname || '.' || c.relname";
         let types = "pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace";
         let kind = "CASE c.relkind WHEN 'r' THEN 'table' WHEN 'p' THEN 'partitioned table' WHEN 'v' THEN 'view'
-            WHEN 'S' THEN 'sequence' WHEN 'c' THEN 'type' ELSE 'relation' END";
+            WHEN 'c' THEN 'type' ELSE 'relation' END";
+        let type_name = "n.nspname || '.' || t.typname";
+        let has_columns =
+            "c.relkind IN ('r', 'p', 'v', 'c') AND a.attnum > 0 AND NOT a.attisdropped";
+        let has_option = |name| {
+            let is_on = format!("array_to_string(c.reloptions, ' ') ~* '{name}=(t|on|y|1)'");
+            flag(&is_on, &format!("with {name}"))
+        };
+        let line = |parts: &[&str], from: String| format!("{} FROM {from}", parts.join(" || "));
         let queries = [
-            format!(
-                "{kind} || ' ' || {relation} || CASE WHEN c.relrowsecurity THEN ' with row security' ELSE '' END
-                     || CASE WHEN c.relforcerowsecurity THEN ' forced on its owner' ELSE '' END
-                 FROM {relations} WHERE c.relkind NOT IN ('i', 'I')"
+            line(
+                &[
+                    &format!("{kind} || ' ' || {relation}"),
+                    "CASE c.relkind WHEN 'p' THEN ' by ' || pg_get_partkeydef(c.oid) ELSE '' END",
+                    &flag("c.relrowsecurity", "with row security"),
+                    &flag("c.relforcerowsecurity", "forced on its owner"),
+                    &has_option("security_invoker"),
+                    &has_option("security_barrier"),
+                ],
+                format!("{relations} WHERE c.relkind NOT IN ('i', 'I', 'S')"),
             ),
-            format!(
-                "CASE WHEN i.indisunique THEN 'unique ' ELSE '' END || 'index ' || {relation}
-                 FROM {relations} JOIN pg_index i ON i.indexrelid = c.oid WHERE i.indisvalid AND NOT c.relispartition"
+            line(
+                &[
+                    &format!("'sequence ' || {relation} || ' as ' || format_type(s.seqtypid, NULL)"),
+                    "format(' from %s by %s, between %s and %s', s.seqstart, s.seqincrement, s.seqmin, s.seqmax)",
+                    &flag("s.seqcycle", "in a cycle"),
+                ],
+                format!("{relations} JOIN pg_sequence s ON s.seqrelid = c.oid WHERE true"),
             ),
-            format!(
-                "'partition ' || {relation} || ' of ' || i.inhparent::regclass::text
-                 FROM {relations} JOIN pg_inherits i ON i.inhrelid = c.oid WHERE c.relkind IN ('r', 'p')"
+            line(
+                &[
+                    &format!("CASE WHEN i.indisunique THEN 'unique ' ELSE '' END || 'index ' || {relation}"),
+                    "' on ' || i.indrelid::regclass::text",
+                    &columns("i.indrelid", "(string_to_array(i.indkey::text, ' ')::int2[])[1:i.indnkeyatts]"),
+                    &flag("i.indisprimary", "as its primary key"),
+                    &flag("i.indnullsnotdistinct", "with nulls not distinct"),
+                    &flag("NOT i.indimmediate", "deferrable"),
+                    &flag("i.indpred IS NOT NULL", "with a condition"),
+                ],
+                format!("{relations} JOIN pg_index i ON i.indexrelid = c.oid WHERE i.indisvalid AND NOT c.relispartition"),
             ),
-            format!(
-                "'column ' || {relation} || '.' || a.attname || ' ' || format_type(a.atttypid, a.atttypmod)
-                     || CASE WHEN a.attnotnull THEN ' not null' ELSE '' END
-                     || CASE WHEN a.attgenerated <> '' THEN ' generated' WHEN c.relispartition THEN ''
-                         WHEN a.attidentity <> '' THEN ' identity' WHEN a.atthasdef THEN ' with a default' ELSE '' END
-                 FROM {relations} JOIN pg_attribute a ON a.attrelid = c.oid
-                 WHERE c.relkind IN ('r', 'p', 'v', 'c') AND a.attnum > 0 AND NOT a.attisdropped"
+            line(
+                &[
+                    &format!("'partition ' || {relation} || ' of ' || i.inhparent::regclass::text"),
+                    "coalesce(' ' || pg_get_expr(c.relpartbound, c.oid), '')",
+                ],
+                format!("{relations} JOIN pg_inherits i ON i.inhrelid = c.oid WHERE c.relkind IN ('r', 'p')"),
             ),
-            format!(
-                "'constraint ' || k.conname || ' on ' || {relation} FROM {relations} JOIN pg_constraint k ON k.conrelid = c.oid
-                 WHERE k.contype IN ('c', 'f', 'x') AND k.conparentid = 0"
+            line(
+                &[
+                    &format!("'column ' || {relation} || '.' || a.attname || ' ' || format_type(a.atttypid, a.atttypmod)"),
+                    &flag("a.attnotnull", "not null"),
+                    "CASE WHEN a.attgenerated <> '' THEN ' generated' WHEN c.relispartition THEN ''
+                         WHEN a.attidentity = 'a' THEN ' identity always' WHEN a.attidentity <> '' THEN ' identity'
+                         WHEN a.atthasdef THEN ' with a default' ELSE '' END",
+                ],
+                format!("{relations} JOIN pg_attribute a ON a.attrelid = c.oid WHERE {has_columns}"),
             ),
-            format!(
-                "'trigger ' || g.tgname || ' on ' || {relation} FROM {relations} JOIN pg_trigger g ON g.tgrelid = c.oid
-                 WHERE NOT g.tgisinternal AND g.tgparentid = 0"
+            line(
+                &[
+                    &format!("'constraint ' || k.conname || ' on ' || {relation}"),
+                    "CASE k.contype WHEN 'f' THEN ' ' || pg_get_constraintdef(k.oid) WHEN 'x' THEN ' exclusion' ELSE '' END",
+                    &flag("k.contype = 'c' AND NOT k.convalidated", "not valid"),
+                ],
+                format!("{relations} JOIN pg_constraint k ON k.conrelid = c.oid WHERE k.contype IN ('c', 'f', 'x') AND k.conparentid = 0"),
             ),
-            format!("'policy ' || p.polname || ' on ' || {relation} FROM {relations} JOIN pg_policy p ON p.polrelid = c.oid WHERE true"),
-            format!("'domain ' || n.nspname || '.' || t.typname FROM {types} WHERE t.typtype = 'd'"),
-            format!(
-                "'label ' || e.enumlabel || ' of ' || n.nspname || '.' || t.typname
-                 FROM {types} JOIN pg_enum e ON e.enumtypid = t.oid WHERE true"
+            line(
+                &[
+                    &format!("'trigger ' || g.tgname || ' on ' || {relation} || ' of kind ' || g.tgtype"),
+                    &columns("c.oid", "string_to_array(g.tgattr::text, ' ')::int2[]"),
+                    "' that calls ' || g.tgfoid::regprocedure::text || ' ' || encode(g.tgargs, 'escape')",
+                    &flag("g.tgqual IS NOT NULL", "with a condition"),
+                    &flag("g.tgdeferrable", "deferrable"),
+                    &flag("g.tginitdeferred", "deferred"),
+                    &flag("g.tgenabled = 'D'", "disabled"),
+                ],
+                format!("{relations} JOIN pg_trigger g ON g.tgrelid = c.oid WHERE NOT g.tgisinternal AND g.tgparentid = 0"),
             ),
-            String::from(
-                "'routine ' || p.oid::regprocedure::text || ' with the body ' || left(md5(p.prosrc), 8)
-                 FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace JOIN pg_language l ON l.oid = p.prolang
-                 WHERE l.lanname NOT IN ('c', 'internal')"
+            line(
+                &[
+                    &format!("'policy ' || p.polname || ' on ' || {relation} || ' for ' || p.polcmd::text"),
+                    &flag("NOT p.polpermissive", "restrictive"),
+                ],
+                format!("{relations} JOIN pg_policy p ON p.polrelid = c.oid WHERE true"),
+            ),
+            line(
+                &[
+                    &format!("'domain ' || {type_name} || ' over ' || format_type(t.typbasetype, t.typtypmod)"),
+                    &flag("t.typnotnull", "not null"),
+                    &flag("t.typdefaultbin IS NOT NULL", "with a default"),
+                ],
+                format!("{types} WHERE t.typtype = 'd'"),
+            ),
+            line(
+                &[&format!("'constraint ' || k.conname || ' on ' || {type_name}")],
+                format!("{types} JOIN pg_constraint k ON k.contypid = t.oid WHERE k.contype = 'c'"),
+            ),
+            line(
+                &[&format!("'label ' || e.enumlabel || ' of ' || {type_name}")],
+                format!("{types} JOIN pg_enum e ON e.enumtypid = t.oid WHERE true"),
+            ),
+            line(
+                &[
+                    "'routine ' || p.oid::regprocedure::text || ' with the body ' || left(md5(p.prosrc), 8)",
+                    "coalesce(' that returns ' || pg_get_function_result(p.oid), '')",
+                    &flag("p.provolatile = 'i'", "immutable"),
+                    &flag("p.provolatile = 's'", "stable"),
+                    &flag("p.proisstrict", "strict"),
+                    &flag("p.prosecdef", "as its owner"),
+                    &flag("p.proconfig IS NOT NULL", "with settings"),
+                ],
+                "pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace JOIN pg_language l ON l.oid = p.prolang
+                 WHERE l.lanname NOT IN ('c', 'internal')".into(),
             ),
         ];
         let sql = list(queries.iter().map(|query| format!("SELECT {query} AND {IS_USERS}")), ";");
-        Ok(Self(server.rows(&sql).await?.into_iter().map(|[line]| line).collect()))
+        let lines = server.rows(&sql).await?.into_iter().map(|[line]| line).collect();
+        let sql = format!(
+            "SELECT 'columns of ' || {relation}, a.attname FROM {relations} JOIN pg_attribute a ON a.attrelid = c.oid
+             WHERE {has_columns} AND NOT c.relispartition AND {IS_USERS} ORDER BY a.attnum;
+             SELECT 'labels of ' || {type_name}, e.enumlabel FROM {types} JOIN pg_enum e ON e.enumtypid = t.oid
+             WHERE {IS_USERS} ORDER BY e.enumsortorder"
+        );
+        let mut members = BTreeMap::<_, Vec<_>>::new();
+        for [whole, member] in server.rows(&sql).await? {
+            members.entry(whole).or_default().push(member);
+        }
+        Ok(Self { lines, members })
     }
 
     /// The target may have plain indexes of its own.
     pub fn differences(&self, target: &Self) -> Vec<String> {
         let missing =
-            self.0.difference(&target.0).map(|line| format!("only the source has {line}"));
-        let extra = target.0.difference(&self.0).filter(|line| !line.starts_with("index "));
-        missing.chain(extra.map(|line| format!("only the target has {line}"))).collect()
+            self.lines.difference(&target.lines).map(|line| format!("only the source has {line}"));
+        let extra = target.lines.difference(&self.lines).filter(|line| !line.starts_with("index "));
+        let mut found =
+            Vec::from_iter(missing.chain(extra.map(|line| format!("only the target has {line}"))));
+        for (whole, members) in &self.members {
+            let theirs = target.members.get(whole).into_iter().flatten();
+            let places = BTreeMap::from_iter(theirs.zip(0..));
+            let shared = Vec::from_iter(members.iter().filter(|it| places.contains_key(it)));
+            for pair in shared.windows(2).filter(|pair| places[pair[0]] > places[pair[1]]) {
+                found.push(format!(
+                    "only the source has {} before {} in the {whole}",
+                    pair[0], pair[1]
+                ));
+            }
+        }
+        found
     }
 }
 

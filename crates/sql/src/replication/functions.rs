@@ -60,8 +60,8 @@ pub(crate) async fn call(env: &Environment, function: &str, args: &[Value]) -> R
         "pg_last_wal_receive_lsn" | "pg_last_wal_replay_lsn" => Value::Null,
         "pg_logical_emit_message" => emit(env, args).await?,
         "baton_revision" => {
-            let (oid, listing) = (args[0].as_int() as u32, env.snapshots_listing().await?);
-            let of_table = listing.revision_of(oid);
+            let oid = args[0].as_int() as u32;
+            let of_table = access.revision_of(oid, &*env.snapshots_directory().await?).await?;
             let publication = access.publications().await?.into_iter().find(|it| it.oid == oid);
             of_table.or(publication.map(|it| it.revision.to_string())).as_deref().into()
         }

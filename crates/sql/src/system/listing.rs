@@ -324,11 +324,6 @@ impl Listing {
         Some((relation, relation.triggers().iter().find(|trigger| trigger.oid == oid)?))
     }
 
-    /// A text that differs once DDL may have changed a table's rows.
-    pub fn revision_of(&self, table: Oid) -> Option<String> {
-        Some(format!("{}.{}", self.table(table)?.tree.id.0, self.width(self.relation(table)?)))
-    }
-
     pub(super) fn table(&self, oid: Oid) -> Option<&Table> {
         self.relation(oid).and_then(as_table).map(|table| &**table)
     }
