@@ -114,6 +114,7 @@ def test_the_cut_over_says_what_would_stop_the_way_back(move: Move) -> None:
 
 def test_a_copy_of_baton_keeps_the_rights_on_its_database(move: Move) -> None:
     copy, role = Move(move.target, move.source, move.log), f"{move.source.database}_reader"
+    ask(copy.source, "CREATE TABLE t (id int PRIMARY KEY)")
     ask(
         copy.source,
         f"CREATE ROLE {role}; GRANT CREATE ON DATABASE {copy.source.database} TO {role}",
