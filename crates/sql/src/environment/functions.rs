@@ -142,12 +142,6 @@ impl Environment {
             }
             "set_config" => {
                 let local = args[2].is_true();
-                // A custom setting's name outlasts the transaction, so its first use is left to the session.
-                if !self.local.handle.is_listed()
-                    && self.session.settings.borrow().get(args[0].as_str()).is_err()
-                {
-                    return Err(sql_error!(SERIALIZATION_FAILURE, "a new setting in an errand"));
-                }
                 let scope = if local { SettingScope::Transaction } else { SettingScope::Session };
                 let value = (!args[1].is_null()).then(|| args[1].as_str());
                 self.set(args[0].as_str(), value, scope)?;

@@ -9,7 +9,9 @@ pub(super) fn suits_guests(function: &str, args: &[Value]) -> bool {
     match function {
         // Roles travel by their OIDs, and not as settings.
         "current_setting" => !crate::settings::is_role(args[0].as_str()),
-        "set_config" => args[2].is_true() && !args[0].is_null() && args[0].as_str().contains('.'),
+        "set_config" => {
+            args[2].is_true() && !args.iter().any(Value::is_null) && args[0].as_str().contains('.')
+        }
         _ if function.contains("advisory_xact_lock") => true,
         _ => matches!(
             function,

@@ -489,18 +489,22 @@ impl Block {
         if self.is_open() {
             self.env.local.engine.count_rollback(self.env.database.oid);
         }
-        self.forget_transaction();
+        self.discard(Settings::roll_back_to);
     }
 
-    /// The same, uncounted, for one that has only fetched blocks.
+    /// The same for one that its client is not to hear of. It leaves no count, and no name of a setting.
     pub fn forget_transaction(&self) {
+        self.discard(|settings, earlier| *settings = earlier);
+    }
+
+    fn discard(&self, restore: fn(&mut Settings, Settings)) {
         self.close_portals();
         self.portals.close_cursors_not_held();
         let Some(open) = self.open.take() else { return };
         self.env.transaction().rollback();
         self.env.end();
         let mut settings = self.env.session.settings.borrow_mut();
-        settings.roll_back_to(open.settings);
+        restore(&mut settings, open.settings);
         settings.end_transaction();
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Directory, Viewpoint};
+use baton_values::{Result, SqlError, sql_error};
 
 use super::{Portable, Settings, Values};
 
@@ -63,6 +64,20 @@ impl Settings {
         }
         values.statement_timeout = Some(values.share_of_timeouts());
         values.transaction_timeout = values.transaction_timeout.map(|own| own / SHARE_OF_TIMEOUTS);
-        Some(Self::from(Rc::new(values)))
+        Some(Self { is_guest: true, ..Self::from(Rc::new(values)) })
+    }
+
+    /// Hands the errand back if this change depends on the session's log-in, or would outlast the transaction.
+    pub(super) fn require_no_session(&self, name: &str, value: Option<&str>) -> Result<()> {
+        if value.is_none() {
+            return Err(SqlError::unsupported("resetting a setting in an errand"));
+        }
+        // A custom setting's name outlasts the transaction, so only its first use is left to the session.
+        let is_new = self.get(name).is_err();
+        if is_new {
+            Err(sql_error!(SERIALIZATION_FAILURE, "a new setting in an errand"))
+        } else {
+            Ok(())
+        }
     }
 }

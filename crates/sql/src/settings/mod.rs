@@ -87,6 +87,8 @@ pub(crate) struct Settings {
     pub current: Rc<Values>,
     /// Those of the transaction.
     pub modes: Modes,
+    /// These are an errand's, so `initial` is only what its session had when it sent that.
+    is_guest: bool,
 }
 
 impl Modes {
@@ -266,7 +268,7 @@ impl Values {
 impl From<Rc<Values>> for Settings {
     fn from(current: Rc<Values>) -> Self {
         let (initial, lasting, modes) = (current.clone(), current.clone(), current.default_modes);
-        Self { initial, lasting, current, modes }
+        Self { initial, lasting, current, modes, is_guest: false }
     }
 }
 
@@ -380,6 +382,9 @@ impl Settings {
             }
             None => return Err(unrecognized(name)),
         };
+        if self.is_guest {
+            self.require_no_session(&name, value)?;
+        }
         // The role that logged in is known by its OID, because its name may have passed to another.
         let session_role = match value {
             _ if name != "session_authorization" => None,

@@ -74,6 +74,22 @@ fn a_handler_that_catches_the_departure_is_noticed() {
 }
 
 #[test]
+fn the_second_run_finds_no_setting_that_the_first_has_named() {
+    for set in ["PERFORM set_config('app.x', 'y', true)", "PERFORM with_a_clause()"] {
+        with_bug(None, async move {
+            let enter = "INSERT INTO entry SELECT WHERE current_setting('app.x', true) IS NULL";
+            let mut stage = define(&format!("{enter}; {set}")).await;
+            let routine = "CREATE FUNCTION with_a_clause() RETURNS void LANGUAGE plpgsql
+                SET app.x = 'y' AS 'BEGIN END'";
+            stage.home.run(routine).await;
+            assert_eq!(settle(&mut stage.origin, "shop").await, "99, SELECT 1");
+            let left = "SELECT count(*), current_setting('app.x') = '' FROM entry";
+            assert_eq!((stage.origin.ask(left).await, departures()), ("1|t, SELECT 1".into(), 1));
+        });
+    }
+}
+
+#[test]
 fn the_route_is_remembered_and_forgotten() {
     with_bug(None, async {
         let mut stage = define("NULL").await;

@@ -14,6 +14,8 @@ fn a_routines_role_gives_way_to_the_sessions_in_an_errand() {
         let mut stage = Stage::new().await;
         stage.home.run(ROLES).await;
         stage.origin.run("SET ROLE tenant").await;
+        // The first use of a custom setting is left to the session.
+        stage.origin.run("SELECT fee()").await;
         let before = errands_committed();
         let answer = stage.beside_a_payment(&["SELECT fee()", "SELECT current_user"]).await;
         assert_eq!(answer, "teller, SELECT 1, tenant, SELECT 1");

@@ -79,6 +79,29 @@ fn what_the_session_had_before_or_keeps_afterwards_is_its_own() {
     });
 }
 
+/// A guest has the session's present values, and neither those of its log-in nor a way to add a name.
+#[test]
+fn settings_are_reset_and_named_as_on_its_own_node() {
+    with_bug(None, async {
+        let mut stage = Stage::new().await;
+        let routines = "CREATE FUNCTION reset() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                RETURN set_config('app.tenant', NULL, true);
+            EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END $$;
+            CREATE FUNCTION named() RETURNS int LANGUAGE plpgsql
+                SET app.new = 'x' AS 'BEGIN RETURN 1; END'";
+        stage.home.run(routines).await;
+        stage.origin.run("SET app.tenant = 'acme'").await;
+        let mut answers = Vec::new();
+        for sql in ["SELECT set_config('app.tenant', NULL, true) = ''", "SELECT reset() = ''"] {
+            answers.push(stage.after_a_payment(sql).await.0);
+        }
+        stage.after_a_payment("SELECT named()").await;
+        answers.push(stage.origin.ask("SELECT current_setting('app.new', true) = ''").await);
+        assert!(stage.after_a_payment("SELECT named()").await.1, "only its first call stays");
+        assert_eq!(answers, ["t, SELECT 1"; 3]);
+    });
+}
+
 #[test]
 fn so_do_new_texts_and_parameters_of_users_types() {
     with_bug(None, async {
