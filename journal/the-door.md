@@ -13,7 +13,7 @@ Nothing is refused, since an error would narrow a promise. And nothing is bounde
 | Sign | Bound | Code |
 | --- | --- | --- |
 | The node's pace is 5 ms or more, and its link still has a queue | 512 transactions under way for each worker | `sql/src/engine/turnstile.rs` |
-| Eight of a busy worker's clients hang up within 3 s | 128. Those who have used up 60% of the deserters' patience go last, until they are past 125% of it. | `engine/line.rs`, `engine/desertions.rs` |
+| Eight of a worker's clients hang up within 3 s, and [it or the link is full](bugs/door-keeps-its-own-overload.md) | 128. Those who have used up 60% of the deserters' patience go last, until they are past 125% of it. | `engine/line.rs`, `engine/desertions.rs` |
 | The same, or log-ins are given up | 32 log-ins at once, 4 on a full link, and 8 a second while transactions wait 250 ms to start. Three in four are the newest. | `pgwire/src/admission.rs`, on nodes and proxies |
 
 - **A place lapses after 250 ms,** so lock waiters, open transactions and silent strangers hold up others for only so long. Only a transaction's first request waits, so a lock's holder never does.

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_host::{Instant, Task, now, timeout};
-use baton_sim::sql::{Connection, Query, cancel};
-use baton_simhost::Delay;
+use baton_host::{Instant, Task, now, sleep_until, timeout};
+use baton_sim::sql::{Connection, Protocol, Query, cancel};
 use baton_simhost::random::below;
+use baton_simhost::{Delay, Machine};
 use futures::future::{join, join_all};
 
 use crate::full_links::*;
@@ -81,6 +81,64 @@ async fn a_storm_blows_over(stage: &Stage) {
 fn clients_with_deadlines_do_not_keep_an_overload_going() {
     (0..3).for_each(|seed| tell_once(scenario(seed), a_storm_blows_over));
     expose_in("door-stays-wide-in-a-storm", scenario, a_storm_blows_over);
+}
+
+/// Each client keeps its transactions open for a second, and every fifth gives up on a reply after one.
+async fn a_lock_leaves_no_line_behind(stage: &Stage) {
+    const CALLERS: usize = 1500;
+    let mut operator = open_shop(stage, 1).await.remove(0);
+    let (start, counted) = (now(), seconds_on(10)..seconds_on(12));
+    // Only a client that has waited for its turn counts as giving up, so they come in bursts.
+    Machine::current().link_to(stage.machine(0)).set_delay(Delay::exactly_micros(100));
+    let next_burst = move || {
+        let bursts = start.elapsed().as_millis() as u32 / 50;
+        sleep_until(start + Duration::from_millis(50) * (bursts + 1))
+    };
+    let call = |number: usize| {
+        let (stage, counted) = (stage.clone(), counted.clone());
+        let deadline = if number.is_multiple_of(5) { DEADLINE } else { 60 * DEADLINE };
+        baton_host::spawn_task(async move {
+            millis(below(2000) as u64).await;
+            let mut done = 0;
+            while now() < counted.end {
+                let Ok(Ok(mut client)) = timeout(
+                    deadline,
+                    Connection::open(stage.sql_address(0), Protocol::Simple, None),
+                )
+                .await
+                else {
+                    continue;
+                };
+                let begin = async |client: &mut Connection| {
+                    next_burst().await;
+                    client
+                        .query(&Query::new("BEGIN; SELECT coins FROM purses WHERE id = 1"))
+                        .await
+                        .unwrap()
+                };
+                while now() < counted.end && timeout(deadline, begin(&mut client)).await.is_ok() {
+                    millis(750 + below(400) as u64).await;
+                    run(&mut client, "COMMIT").await;
+                    done += usize::from(counted.contains(&now()));
+                }
+            }
+            done
+        })
+    };
+    let callers = Vec::from_iter((0..CALLERS).map(call));
+    millis(3000).await;
+    run(&mut operator, "BEGIN").await;
+    run(&mut operator, "LOCK purses").await;
+    millis(1500).await;
+    run(&mut operator, "COMMIT").await;
+    let done: usize = join_all(callers).await.into_iter().sum();
+    assert!(done > 2 * CALLERS * 9 / 10, "{done} transactions in two seconds");
+}
+
+#[test]
+fn the_line_does_not_keep_itself_going_on_a_node_with_room() {
+    tell_once(scenario(0), a_lock_leaves_no_line_behind);
+    expose_in("door-bounds-an-idle-node", scenario, a_lock_leaves_no_line_behind);
 }
 
 /// Has node 0 take its link for full, and sends it so many clients for a row that the first result has locked.

@@ -7,15 +7,18 @@
 //! Nobody waits for a lone node's blocks, so more start there, and share each turn's system calls.
 //!
 //! If the node's link is what is full, its worker is quick, and the overload would queue as packets, where
-//! heartbeats and the work of other nodes wait behind it. So then, and while clients are giving up, only so
-//! many transactions are under way (journal/the-door.md).
+//! heartbeats and the work of other nodes wait behind it. So then, and while clients are giving up on a
+//! full worker, only so many transactions are under way (journal/the-door.md). With room on both there is no
+//! bound, since its line would make more clients give up, and so keep itself going.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use baton_host::{Instant, planted};
 use baton_membership::Life;
 use baton_model::waits::Cause;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Desertions, Line, Order, Place};
@@ -29,18 +32,41 @@ const UNDER_WAY: usize = 512;
 const FOR_THE_IMPATIENT: usize = 128;
 /// One that takes longer is waiting for a lock or its client, or is a long one, and no longer counts.
 const STALLED: Duration = Duration::from_millis(250);
+/// A worker is full if it has worked for this share of the last such time.
+const FULL: (f32, Duration) = (0.8, Duration::from_millis(100));
 
 pub(crate) struct Turnstile {
     room: Semaphore,
     passed: AtomicUsize,
     line: Arc<Line>,
     pub desertions: Desertions,
+    load: Mutex<Load>,
+}
+
+/// The last reading of its worker's times.
+#[derive(Default)]
+struct Load {
+    at: Instant,
+    worked: Duration,
+    is_full: bool,
+}
+
+impl Load {
+    fn is_full(&mut self) -> bool {
+        let elapsed = self.at.elapsed();
+        if elapsed >= FULL.1 {
+            let worked = baton_host::worker_times(baton_host::worker()).working;
+            let is_full = worked.saturating_sub(self.worked) >= elapsed.mul_f32(FULL.0);
+            *self = Self { at: baton_host::now(), worked, is_full };
+        }
+        self.is_full
+    }
 }
 
 impl Default for Turnstile {
     fn default() -> Self {
-        let (line, desertions) = (Line::new(STALLED), Desertions::default());
-        Self { room: Semaphore::new(PER_TURN), passed: AtomicUsize::new(0), line, desertions }
+        let (passed, desertions, load) = Default::default();
+        Self { room: Semaphore::new(PER_TURN), passed, line: Line::new(STALLED), desertions, load }
     }
 }
 
@@ -65,7 +91,12 @@ impl Turnstile {
 
     /// The places and the order of the line, if there is to be one.
     fn rule(&self, life: &Life) -> Option<(usize, Order)> {
-        match self.desertions.patience() {
+        let is_full = |_: &Duration| {
+            life.is_congested()
+                || self.load.lock().is_full()
+                || planted!("door-bounds-an-idle-node")
+        };
+        match self.desertions.patience().filter(is_full) {
             Some(patience) => Some((FOR_THE_IMPATIENT, Order::InTimeFirst(patience))),
             None => life.is_congested().then(|| {
                 (if life.has_queue() { UNDER_WAY } else { usize::MAX }, Order::OldestFirst)
