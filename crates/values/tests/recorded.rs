@@ -196,8 +196,6 @@ fn a_unit_that_runs_into_a_number_is_refused() {
     assert!(baton_values::Interval::parse(":day1", -1).is_err(), "it is taken for an interval");
 }
 
-/// A slash is taken for punctuation, even right after a number.
-#[baton_bugs::open_bug("unit-without-a-number-is-passed-over", "it is taken for an interval")]
 #[test]
 fn a_number_that_runs_into_a_slash_is_refused() {
     assert!(baton_values::Interval::parse("2/day", -1).is_err(), "it is taken for an interval");

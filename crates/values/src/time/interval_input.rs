@@ -3,7 +3,7 @@
 use super::interval::last_field;
 use super::tokens::{Fault, parse_clock};
 use super::{DAY, HOUR, Interval, MINUTE, RANGES, SECOND, Unit};
-use crate::{Result, Typmod, sql_error};
+use crate::{Result, Typmod, split_while, sql_error};
 
 #[derive(Default)]
 struct Total {
@@ -32,7 +32,7 @@ fn parse_amount(text: &str) -> Result<(i64, f64), Fault> {
 /// The whole part and the fraction of the number that `text` starts with, and the text after it.
 fn iso_number(text: &str) -> Result<(i64, f64, &str), Fault> {
     let could_belong = |c: char| matches!(c, '0'..='9' | '.' | '-' | '+' | 'e' | 'E');
-    let longest = crate::split_while(text, could_belong).0.len();
+    let longest = split_while(text, could_belong).0.len();
     let mut readings = (1..=longest).rev().map(|end| (text[..end].parse::<f64>(), &text[end..]));
     match readings.find(|(number, _)| number.is_ok()) {
         Some((Ok(number), rest)) if number.is_finite() && !text.starts_with('+') => {
@@ -121,9 +121,10 @@ impl Total {
 
     fn add_years_and_months(&mut self, text: &str, dash: usize) -> Result<(), Fault> {
         self.claim(&[Unit::Month])?;
-        let (months, rest) = crate::split_while(&text[dash + 1..], |c| c.is_ascii_digit());
-        let months = months.parse::<u8>().ok().filter(|months| *months < 12).ok_or(Fault::Range)?;
-        if !rest.is_empty() {
+        let (months, rest) = split_while(&text[dash + 1..], is_digit);
+        let months = format!("0{months}").parse::<u8>().ok().filter(|months| *months < 12);
+        let months = months.ok_or(Fault::Range)?;
+        if !rest.is_empty() || text.contains('.') {
             return Err(Fault::Syntax);
         }
         self.months += i64::from(months) * if text.starts_with('-') { -1 } else { 1 };
@@ -133,28 +134,28 @@ impl Total {
     /// Reads from the right, because a unit follows its number.
     fn read_words(&mut self, text: &str, typmod: Typmod) -> Result<(), Fault> {
         let minutes_first = typmod >> 16 == RANGES[12].1;
-        let (mut unit, mut ago) = (last_field(typmod), false);
+        let (mut unit, mut ago) = (Some(last_field(typmod)), false);
         for word in words(text)?.iter().rev() {
             if word == "ago" {
-                ago = true;
+                (ago, unit) = (true, None);
             } else if word.starts_with(|c: char| c.is_ascii_alphabetic()) {
-                unit = Unit::parse(word)
-                    .filter(|unit| *unit <= Unit::Millennium)
-                    .ok_or(Fault::Syntax)?;
+                let named = Unit::parse(word).filter(|unit| *unit <= Unit::Millennium);
+                unit = Some(named.ok_or(Fault::Syntax)?);
             } else if word.contains(':') {
                 self.add_clock(word, minutes_first)?;
-                unit = Unit::Day;
+                unit = Some(Unit::Day);
             } else if let Some(dash) = word[1..].find('-') {
                 self.add_years_and_months(word, dash + 1)?;
-                unit = Unit::Month;
+                unit = Some(Unit::Month);
             } else {
-                let has_fraction = parse_amount(word)?.1 != 0.0;
-                if unit == Unit::Second && has_fraction {
+                let (has_fraction, own) =
+                    (parse_amount(word)?.1 != 0.0, unit.ok_or(Fault::Syntax)?);
+                if own == Unit::Second && has_fraction {
                     self.claim(&[Unit::Millisecond, Unit::Microsecond])?;
                 }
-                self.claim(&[unit])?;
-                self.add(word, unit)?;
-                unit = if unit == Unit::Hour { Unit::Day } else { unit };
+                self.claim(&[own])?;
+                self.add(word, own)?;
+                unit = Some(if own == Unit::Hour { Unit::Day } else { own });
             }
         }
         if ago {
@@ -177,7 +178,7 @@ impl Total {
             if text.is_empty() && (is_designated || position == 0) {
                 break;
             }
-            let digits = crate::split_while(text.trim_start_matches('-'), |c| c.is_ascii_digit()).0;
+            let digits = split_while(text.trim_start_matches('-'), |c| c.is_ascii_digit()).0;
             let (whole, fraction, rest) = iso_number(text)?;
             let mut rest = rest.chars();
             match rest.next() {
@@ -218,50 +219,75 @@ impl Total {
     }
 }
 
-/// Splits into runs of letters and of signed numbers. A sign may stand apart from its number.
+/// Splits the text where PostgreSQL does. A sign may stand apart from its number.
 fn words(text: &str) -> Result<Vec<String>, Fault> {
-    let mut words: Vec<String> = Vec::new();
-    let mut previous = ' ';
-    for c in text.chars().map(|c| c.to_ascii_lowercase()) {
-        let is_numeric = |c: char| matches!(c, '0'..='9' | '.' | ':' | '+' | '-');
-        if previous.is_ascii_alphabetic() && ends_in_stray_word(&words, c) {
-            return Err(Fault::Syntax);
-        }
-        let joins = match c {
-            'a'..='z' => previous.is_ascii_alphabetic(),
-            '+' => false,
-            ':' if matches!(previous, '+' | '-') => return Err(Fault::Syntax),
-            // A colon that follows no number is punctuation like any other.
-            _ if is_numeric(c) && (c != ':' || is_numeric(previous)) => is_numeric(previous),
-            _ if !c.is_ascii_whitespace() && !c.is_ascii_punctuation() => {
-                return Err(Fault::Syntax);
+    let (text, mut words) = (text.to_ascii_lowercase(), Vec::<String>::new());
+    let mut rest = &text[..];
+    while let Some(first) = rest.chars().next() {
+        let (sign, (word, after)) = match first {
+            '0'..='9' => ("", rest.split_at(length_of_number(rest))),
+            '.' => (".", split_while(&rest[1..], is_digit)),
+            '+' | '-' => {
+                let unsigned = rest[1..].trim_ascii_start();
+                if !unsigned.starts_with(is_digit) {
+                    return Err(Fault::Syntax);
+                }
+                (&rest[..1], split_while(unsigned, |c| matches!(c, '0'..='9' | ':' | '.' | '-')))
             }
-            _ => {
-                previous = if matches!(previous, '+' | '-') { previous } else { ' ' };
+            'a'..='z' => {
+                let (word, after) = split_while(rest, is_letter);
+                let follows_a_number = words.last().is_some_and(|it| !it.starts_with(is_letter));
+                if runs_on(word, after, follows_a_number) {
+                    return Err(Fault::Syntax);
+                }
+                ("", (word, after))
+            }
+            _ if first.is_ascii_whitespace() || first.is_ascii_punctuation() => {
+                rest = &rest[1..];
                 continue;
             }
+            _ => return Err(Fault::Syntax),
         };
-        match words.last_mut() {
-            Some(word) if joins => word.push(c),
-            _ => words.push(c.into()),
-        }
-        previous = c;
+        words.push(format!("{sign}{word}"));
+        rest = after;
     }
     Ok(words)
 }
 
-/// Whether the last of the `words`, which is of letters, follows no number and runs into `next`.
-/// PostgreSQL refuses that after a number too, but `1day2h` has a plain meaning, which routines and
-/// stored text may rely on.
-fn ends_in_stray_word(words: &[String], next: char) -> bool {
+fn is_digit(c: char) -> bool {
+    c.is_ascii_digit()
+}
+
+fn is_letter(c: char) -> bool {
+    c.is_ascii_alphabetic()
+}
+
+/// How much of `text` goes with its first digits. What looks like a date is one word, and no amount.
+fn length_of_number(text: &str) -> usize {
+    let rest = split_while(text, is_digit).1;
+    let rest = match rest.chars().next() {
+        Some(':') => split_while(rest, |c| is_digit(c) || c == ':' || c == '.').1,
+        Some(mark @ ('-' | '/' | '.')) if rest[1..].starts_with(is_digit) => {
+            split_while(rest, |c| is_digit(c) || c == mark).1
+        }
+        Some(mark @ ('-' | '/' | '.')) => {
+            split_while(rest, |c| c.is_ascii_alphanumeric() || c == mark).1
+        }
+        _ => rest,
+    };
+    text.len() - rest.len()
+}
+
+/// Whether a word of letters runs into what comes `after` it. PostgreSQL also refuses a unit between two
+/// numbers, but `1day2h` has a plain meaning, which routines and stored text may rely on.
+fn runs_on(word: &str, after: &str, follows_a_number: bool) -> bool {
     // These are words of dates too, which may stand right before a number.
     const OF_DATES: [&str; 7] = ["d", "dec", "h", "m", "mon", "s", "y"];
-    let [before @ .., last] = words else { return false };
-    let runs_on = match next {
-        '0'..='9' | '+' => !OF_DATES.contains(&last.as_str()),
-        _ => matches!(next, '-' | '.' | '/'),
-    };
-    runs_on && before.last().is_none_or(|it| it.starts_with(|c: char| c.is_ascii_alphabetic()))
+    match after.chars().next() {
+        Some('0'..='9' | '+') => !follows_a_number && !OF_DATES.contains(&word),
+        Some('-') => !follows_a_number,
+        next => matches!(next, Some('.' | '/')),
+    }
 }
 
 impl Interval {
