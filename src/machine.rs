@@ -1,10 +1,12 @@
 //! What a server process asks of the operating system: files, signals and a log.
 
 use std::io::IsTerminal;
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::pin::pin;
 use std::sync::Mutex;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
@@ -66,6 +68,18 @@ pub fn become_server() -> Result<()> {
         tracing::warn!("{advice}");
     }
     Ok(())
+}
+
+/// Servers that listen on loopback would wait for each other for ever if it were down, as it is in a new
+/// network namespace.
+pub fn require_loopback() -> Result<()> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
+    let called = listener
+        .and_then(|it| TcpStream::connect_timeout(&it.local_addr()?, Duration::from_secs(10)));
+    called.map(drop).context(
+        "this command needs the loopback network, but cannot reach 127.0.0.1; \
+         `ip link set lo up` may mend that",
+    )
 }
 
 pub fn most_files() -> usize {

@@ -28,6 +28,7 @@ pub fn run(Options { to, size }: &Options) -> Result<()> {
     let made_up =
         to.whole().filter(|_| given.is_none()).map(|it| (it, random_text(PASSWORD_BYTES)));
     let template = async || {
+        crate::machine::require_loopback()?;
         let password = given.or_else(|| made_up.as_ref().map(|(_, password)| password.clone()));
         Template::create(*size, password.context("set BATON_PASSWORD for the plan")?).await
     };

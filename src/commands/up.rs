@@ -117,6 +117,7 @@ async fn supervise(plan: &Plan, processes: &mut [Process]) -> Result<()> {
 
 impl Plan {
     fn new(options: &Options, folder: Folder) -> Result<Self> {
+        crate::machine::require_loopback()?;
         let last = options.port.checked_add(options.nodes - 1).context("choose a lower --port")?;
         // Each port is held until all are chosen, so that none is chosen twice.
         let mut held = Vec::new();

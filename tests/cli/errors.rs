@@ -47,6 +47,24 @@ fn a_proxy_that_cannot_verify_its_nodes() {
     assert_advises(&mut proxy("127.0.0.1:1"), "another --listen");
 }
 
+/// A new network namespace has its loopback down.
+#[test]
+fn no_loopback() {
+    let apart = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net"]);
+        command
+    };
+    if !apart().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this system gives out no network namespaces");
+    }
+    for words in ["generate --accounts 10 --dir", "up --dir"] {
+        let (dir, mut command) = (tempfile::tempdir().unwrap(), apart());
+        command.args(["timeout", "60", env!("CARGO_BIN_EXE_baton")]).args(words.split(' '));
+        assert_advises(command.arg(dir.path().join("new")), "needs the loopback network");
+    }
+}
+
 #[test]
 fn taken_ports() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
