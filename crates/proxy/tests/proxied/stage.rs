@@ -30,6 +30,8 @@ pub struct Stage {
     gathers_transactions: std::cell::Cell<bool>,
     /// The entries of all nodes' audit logs, as `Debug` spells them.
     pub audit: Arc<Mutex<Vec<String>>>,
+    /// All nodes have these.
+    pub login_rules: baton_pgwire::LoginRules,
 }
 
 pub struct Process {
@@ -92,6 +94,7 @@ pub fn tell_in_release(
                 proxy: Process::new("proxy"),
                 gathers_transactions: false.into(),
                 audit: Arc::default(),
+                login_rules: Default::default(),
             };
             (0..3).for_each(|node| stage.start_node(node));
             stage.start_proxy();
@@ -139,6 +142,7 @@ impl Stage {
         });
         config.first_password = Some(PASSWORD.into());
         config.transactions.gathers_direct_work = self.gathers_transactions.get();
+        config.clients.rules = self.login_rules.clone();
         let audit = self.audit.clone();
         let write = move |entry: &AuditEntry<'_>| audit.lock().push(format!("{entry:?}"));
         config.audit_log = Some(AuditLog(Arc::new(write)));
@@ -197,6 +201,10 @@ impl Stage {
     /// A connection to the proxy that has sent nothing.
     pub async fn call(&self) -> Raw {
         Raw::connect(self.proxy.machine.address(SQL)).await
+    }
+
+    pub async fn call_node(&self, node: usize) -> Raw {
+        Raw::connect(self.nodes[node].machine.address(SQL)).await
     }
 
     pub async fn client(&self) -> Raw {

@@ -7,6 +7,7 @@
 //! `SEEDS=n` runs more seeds.
 
 mod race;
+mod rights;
 
 use std::pin::pin;
 
@@ -177,6 +178,17 @@ async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: 
     ending
 }
 
+/// The plain one comes first.
+fn ways() -> Vec<(Sending, Place)> {
+    let mut ways = vec![(Sending::Statements, Place::OwnNode)];
+    for place in
+        [Place::OwnNode, Place::Forwarded, Place::AsksForPid, Place::HandedBack, Place::Rerouted]
+    {
+        ways.extend([Sending::Pipeline, Sending::Function, Sending::String].map(|it| (it, place)));
+    }
+    ways
+}
+
 fn tails_run_again() -> u64 {
     times_reached("addition: its tail is run again with locks")
         + times_reached("errand: its tail is run again with locks")
@@ -189,19 +201,13 @@ async fn compare_forms(stage: &Stage) {
     for session in holders.iter_mut().chain(&mut payers) {
         session.must("SET ROLE clerk; SET TIME ZONE 'Asia/Tokyo'").await;
     }
-    let mut ways = vec![(Sending::Statements, Place::OwnNode)];
-    for place in
-        [Place::OwnNode, Place::Forwarded, Place::AsksForPid, Place::HandedBack, Place::Rerouted]
-    {
-        ways.extend([Sending::Pipeline, Sending::Function, Sending::String].map(|it| (it, place)));
-    }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
     let drawn = (0..2 * KINDS_OF_HOLDER).map(|number| Race::draw(number / 2, number % 2 == 1));
     let scripted = [Race::with_a_departing_row, Race::with_a_tail_to_run_again];
     for race in drawn.chain(scripted.into_iter().map(|make| make())) {
         let mut plain = None;
         for is_reservable in [false, true] {
-            for &(sending, place) in &ways {
+            for (sending, place) in ways() {
                 let is_proxied = plain.is_some() && one_in(2);
                 let form = Form { sending, place, is_reservable, is_proxied };
                 let payer = &mut payers[3 * usize::from(form.is_proxied) + below(3)];
@@ -243,18 +249,20 @@ async fn keep_hot(stage: &Stage, node: usize) {
     }
 }
 
+fn tell_beside_a_hot_row(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'static) {
+    tell_once(seed, bug, async move |stage| {
+        let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
+            INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
+        stage.direct().await.must(schema).await;
+        let load = join_all((0..3).map(|node| keep_hot(stage, node)));
+        select(pin!(story(stage)), load).await;
+    });
+}
+
 #[test]
 fn every_form_of_a_waiting_payment_ends_the_same() {
     let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
-    let tell = |seed| {
-        tell_once(seed, None, async |stage| {
-            let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
-                INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
-            stage.direct().await.must(schema).await;
-            let load = join_all((0..3).map(|node| keep_hot(stage, node)));
-            select(pin!(compare_forms(stage)), load).await;
-        });
-    };
+    let tell = |seed| tell_beside_a_hot_row(seed, None, compare_forms);
     for seeds in Vec::from_iter(0..seeds).chunks(8) {
         std::thread::scope(|scope| {
             for &seed in seeds {
