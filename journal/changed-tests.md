@@ -594,3 +594,15 @@ A second reader, a model, found these and the two above as strict by reading, bu
 - `frames_in_errands` expects three raised errands in place of two, since a new text travels at once. `errands_after_waits` has its errand handed back by a session's `set_config`, since a local one now travels.
 
 A second reader, a model, found three of these looser. The convoy's test stopped at its first expected failure, so it now checks the books and the lower limit on all 30 seeds first. The other two stay so: the slow node's mark needs one seed in 30, and a story should force it; and the leader's test no longer times the shipped configuration.
+
+## Restored for 0.9.0
+
+| Test | Now |
+|-|-|
+| `mending::lose_a_receipt` | It loses an encrypted receipt again, which it finds by the cipher's mark. |
+| The comparison's random CSV | It has `\.` in quoted fields, as an unquoted field and as the last line. Only the bare line amid the rows, where PostgreSQL 15 and 18 differ, is left to fixed cases. |
+| The placement sweep | Its first ten seeds must try a host again. In `stories/placement.rs`, every seed must take weight and all readers from a slow node, under all the checkers. That story has seven nodes, since on three the sessions gathered on the slow node in one seed, and stayed. |
+| `the_leader_of_a_queue_fetches_...` | The shipped configuration must also take under half the time of fetches in turn, with a queue behind it and without. |
+| `a_server_that_missed_a_wanted_rollback_only_exits` | It has the snapshot from amid a run on three mirrors again. The lone root's test gained the cold start. |
+
+`a_routines_role_gives_way_to_the_sessions_in_an_errand` now calls its routine once beforehand, since [a first use of a custom setting](bugs/guest-resets-to-the-present-value.md) stays with the session. Its checks are the same. `a_number_that_runs_into_a_slash_is_refused` lost its mark, and must pass.

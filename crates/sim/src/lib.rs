@@ -32,6 +32,6 @@ pub use cluster::Cluster;
 pub use copies::Replica;
 pub use logs::print_logs;
 pub use process::secret;
-pub use run::{Run, random_run, simulate, simulate_seed};
+pub use run::{Run, beside_clients, random_run, simulate, simulate_seed};
 pub use scenario::{Scenario, Spreading, Stack, Weather, Workload};
 pub use sweep::{Summary, Sweep};

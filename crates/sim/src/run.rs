@@ -119,6 +119,16 @@ pub(crate) async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdic
     timeout(PATIENCE, work).await.map_err(|_| Checker::Progress.violation(format!("stuck {what}")))
 }
 
+/// Tells a story while the clients of a random run begin a transaction every `gap`.
+pub async fn beside_clients(cluster: &Rc<Cluster>, gap: Duration, story: impl Future<Output = ()>) {
+    let (clients, mut story) = (cluster.start_clients(), pin!(story));
+    while timeout(gap, &mut story).await.is_err() {
+        cluster.pace.hurry(1);
+    }
+    cluster.pace.stop();
+    join_all(clients).await;
+}
+
 /// Random transactions under random faults.
 pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let archive = OptionFuture::from(cluster.scenario.has_archive.then(|| Archive::start(cluster)));

@@ -100,11 +100,14 @@ fn the_cluster_keeps_its_promises_through_proxies() {
 
 #[test]
 fn the_cluster_keeps_its_promises_while_sessions_gather_and_leave_a_slow_node() {
-    let sweep = Sweep { workload: Workload::Placement, ..Sweep::new(Stack::Sql, 0..30) };
-    let marks = passes(&sweep).marks;
-    for mark in ["placement: a host is tried", "placement: a slow node loses weight"] {
-        assert!(marks.contains_key(mark), "{mark} was not reached");
-    }
+    let marks = |seeds| {
+        passes(&Sweep { workload: Workload::Placement, ..Sweep::new(Stack::Sql, seeds) }).marks
+    };
+    let mut reached = marks(0..10);
+    assert!(reached.contains_key("placement: a host is tried"));
+    // Few seeds come to this. Each seed of the story in `placement.rs` must.
+    reached.extend(marks(10..30));
+    assert!(reached.contains_key("placement: a slow node loses weight"));
 }
 
 #[test]

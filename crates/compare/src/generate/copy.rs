@@ -11,6 +11,8 @@ const CSV_IN: &str = " (FORMAT csv, HEADER match)| (FORMAT csv, FORCE_NULL (code
     | (FORMAT csv, ENCODING 'UTF8', FORCE_NOT_NULL (id))";
 const OUT: &str = " (FORMAT binary)| (FORMAT csv, FORCE_QUOTE *)| CSV FORCE QUOTE id, code";
 const DAMAGE: &str = "\u{feff}|\"|\\|\r|\n|\t|,|\n\\.\n|x|\\x41|\\N| ";
+/// CSV's quotes make data of these in every release of PostgreSQL.
+const MARKERS: &str = "\\.|\n\\.|\\.\n|\n\\.\n|a\r\n\\.\r\nb";
 
 impl Generator {
     pub(super) fn copy_out(&mut self) {
@@ -47,8 +49,11 @@ impl Generator {
             // Far from all other keys, since a file with two faults may get either error.
             self.names += 1;
             let keys = [(5000 + self.names).to_string(), null.into(), null.into()];
-            let rest = table.columns[FIXED..].iter().map(|column| match self.chance(10) {
-                true if !column.is_constrained => null.into(),
+            let rest = table.columns[FIXED..].iter().map(|column| match self.random.u8(..10) {
+                _ if column.is_constrained => field(self.text_of(column.ty)),
+                0 => null.into(),
+                1..4 if is_csv && column.ty == "text" => field(self.one_of(MARKERS).into()),
+                4 if is_csv && column.ty == "text" => "\\.".into(),
                 _ => field(self.text_of(column.ty)),
             });
             lines.push(keys.into_iter().chain(rest).collect());
@@ -61,10 +66,12 @@ impl Generator {
                 data.match_indices([delimiter.as_bytes()[0].into(), '\n']).collect();
             let at = if self.chance(20) { 0 } else { self.pick(&edges).0 };
             let damage = self.one_of(DAMAGE);
-            // In CSV, Baton reads an end marker as PostgreSQL 18 does, and not as 15.
+            // Baton reads a bare end marker amid CSV as PostgreSQL 18 does, and not as 15.
             if !(is_csv && damage.contains("\\.")) {
                 data.insert_str(at, damage);
             }
+        } else if data.ends_with(newline) && self.chance(15) {
+            data += &format!("\\.{newline}");
         }
         let sql = format!("COPY {} FROM STDIN{options}", table.name);
         self.statements.push(Statement { input: Some(data), ..Statement::plain(sql) });

@@ -14,6 +14,7 @@ mod holds;
 mod mending;
 mod mirrors;
 mod outcomes;
+mod placement;
 mod recovery;
 mod sessions;
 mod sickness;

@@ -1,5 +1,6 @@
 //! Blocks that are damaged on every server, and what `baton check` and `VACUUM FULL` do about them.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -32,6 +33,13 @@ impl Stored {
 
     fn has(&self, text: &str) -> bool {
         self.body.windows(text.len()).any(|it| it == text.as_bytes())
+    }
+
+    /// A receipt's empty promise, the mark of an encrypted reply, and then bytes that look random.
+    fn has_a_reply(&self) -> bool {
+        let is_noise = |text: &[u8]| BTreeSet::from_iter(text).len() > 24;
+        let mut texts = self.body.windows(42).map(|it| it.strip_prefix(b"\0\0\0\0\0\0\0\0\x80\0"));
+        texts.any(|it| it.is_some_and(is_noise))
     }
 
     fn harm(&self, stage: &Stage) {
@@ -411,9 +419,7 @@ fn lost_receipts_are_given_up_and_only_earlier_lives_outcomes_are_unknown() {
 }
 
 fn lose_a_receipt(padding: usize) {
-    // The block to lose is found by the reply's text.
-    let scenario = Scenario::story(Stack::Sql, 1, 0).with_bug(Some("receipt-in-the-clear"));
-    tell_once(Scenario { proxies: 1, ..scenario }, async move |stage| {
+    tell_once(Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 1, 0) }, async move |stage| {
         let die_in_a_transaction = async || {
             let mut session = connect(stage, 0).await;
             session.query(&Query::new("BEGIN"), &[]).await.unwrap();
@@ -431,8 +437,8 @@ fn lose_a_receipt(padding: usize) {
         run(stage, 1, &format!("UPDATE kept SET s = '' RETURNING {reply}")).await;
         millis(5000).await;
         let stored = flushed(stage).await;
-        let victim =
-            stored.iter().find(|it| it.is_allocated(NODE) && it.has("a kept reply")).unwrap();
+        assert!(!stored.iter().any(|it| it.has("a kept reply")));
+        let victim = stored.iter().find(|it| it.is_allocated(NODE) && it.has_a_reply()).unwrap();
         lose(stage, &[victim]).await;
         assert_eq!(stage.mend(0).await.unwrap(), [victim.id]);
         assert_eq!(stage.problems().await, [""; 0]);

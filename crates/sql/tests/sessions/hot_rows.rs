@@ -122,7 +122,15 @@ fn holders_that_keep_a_leaf_starve_no_writer_of_its_other_rows() {
 #[test]
 fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
     // Others ask ahead for their leaves too. With that off, they show how long the fetches take in turn.
-    with_bug(Some("leaves-fetched-one-by-one"), async {
+    let [in_turn, leader] = times_of_an_insert(Some("leaves-fetched-one-by-one"));
+    for took in times_of_an_insert(None).into_iter().chain([leader]) {
+        assert!(2 * took < in_turn, "{took:?} against {in_turn:?}");
+    }
+}
+
+/// With nobody in the queue behind its transaction, and with somebody.
+fn times_of_an_insert(bug: Option<&str>) -> [Duration; 2] {
+    with_bug(bug, async {
         const ENTER: &str = "INSERT INTO entry VALUES (1, 1, 1, 1, 1, 1, 1)";
         let cluster = Cluster::new();
         let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
@@ -157,6 +165,6 @@ fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
                 follower.answer().await;
             }
         }
-        assert!(2 * took[1] < took[0], "{took:?}");
-    });
+        took
+    })
 }

@@ -166,25 +166,27 @@ async fn go_on_without_the_last(
     stage
 }
 
-#[test]
-fn a_server_that_missed_a_wanted_rollback_only_exits() {
-    let crash_first = |stage: &Stage| {
+/// How the last server leaves, and how it comes back.
+type Absence = (fn(Machine), fn(&Stage));
+
+const ABSENCES: [Absence; 3] = [
+    (Machine::kill, |stage| stage.holders[2].restart()),
+    (Machine::pause, |stage| stage.holders[2].machine.resume()),
+    (Machine::kill, |stage| {
         stage.holders.iter().for_each(Holder::stop);
         stage.roots.iter().for_each(Rig::restart);
         stage.holders[2].restart();
-    };
-    type Absence = (fn(Machine), fn(&Stage));
-    let absences: [Absence; 3] = [
-        (Machine::kill, |stage| stage.holders[2].restart()),
-        (Machine::pause, |stage| stage.holders[2].machine.resume()),
-        (Machine::kill, crash_first),
-    ];
-    for mirrors in [1, 3] {
-        for (leave, come_back) in absences {
+    }),
+];
+
+#[test]
+fn a_server_that_missed_a_wanted_rollback_only_exits() {
+    for (mirrors, is_between_runs) in [(1, true), (3, true), (3, false)] {
+        for (leave, come_back) in ABSENCES {
             // Three mirrors that have all restarted may take each other's word in any case.
             let bugs = ["root-believes-a-server-that-it-left-behind"];
             tell(&bugs[..usize::from(mirrors == 1)], move || async move {
-                let stage = go_on_without_the_last(mirrors, true, leave).await;
+                let stage = go_on_without_the_last(mirrors, is_between_runs, leave).await;
                 come_back(&stage);
                 stage.holders[2].exits_with("put back on purpose").await;
                 stage.holders[..2].iter().for_each(Holder::restart);
@@ -201,15 +203,10 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
 /// The two servers that were put back are just like two that had heard nothing of the later commits.
 #[test]
 fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
-    for is_frozen in [false, true] {
+    for (leave, come_back) in ABSENCES {
         tell(&["root-goes-on-from-amid-a-run"], move || async move {
-            let leave = if is_frozen { Machine::pause } else { Machine::kill };
             let stage = go_on_without_the_last(1, false, leave).await;
-            if is_frozen {
-                stage.holders[2].machine.resume()
-            } else {
-                stage.holders[2].restart()
-            }
+            come_back(&stage);
             pause(5000).await;
             assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
         });

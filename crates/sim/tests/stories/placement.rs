@@ -1,0 +1,61 @@
+//! Sessions that the nodes' advice moves, under all the checkers.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use baton_sim::sql::{self, Query};
+use baton_sim::{Scenario, Stack, beside_clients};
+use baton_simhost::{Delay, times_reached};
+use futures::future::join_all;
+
+use crate::stage::*;
+
+/// Fewer would mostly gather their sessions on one, and then no other counts as slow.
+const NODES: usize = 7;
+const PROXY: usize = NODES;
+
+#[test]
+fn the_promises_hold_while_sessions_leave_a_slow_node() {
+    for seed in 0..6 {
+        let scenario =
+            Scenario { proxies: 1, clients: 12, ..Scenario::story(Stack::Sql, NODES, seed) };
+        tell_once(scenario, async move |stage| {
+            let (slow, is_over) = (seed as usize, Cell::new(false));
+            let on_the_slow_node = Cell::new(0);
+            let read = async || {
+                let mut session = sql::connect(stage, Some(PROXY)).await;
+                session.patience = Duration::from_secs(5);
+                let query = Query::new("SELECT baton_node_id(), count(*) FROM kept");
+                let mut was_there = false;
+                while !is_over.get() {
+                    let rows = session.query(&query, &[]).await.unwrap();
+                    let is_there = rows[0][0] == (slow + 1).to_string();
+                    on_the_slow_node.update(|it| it + i32::from(is_there) - i32::from(was_there));
+                    was_there = is_there;
+                    millis(40).await;
+                }
+            };
+            let slow_down = async {
+                millis(1000).await;
+                assert!(on_the_slow_node.get() > 0);
+                let link = stage.machine(slow).link_to(stage.storage);
+                link.set_delay(Delay::micros(15_000, 25_000));
+                let is_relieved = || times_reached("placement: a slow node loses weight") > 0;
+                while !is_relieved() || on_the_slow_node.get() > 0 {
+                    millis(100).await;
+                }
+                millis(1000).await;
+                is_over.set(true);
+            };
+            let create = Query::new("CREATE TABLE kept ()");
+            sql::connect(stage, Some(0)).await.query(&create, &[]).await.unwrap();
+            let story = async {
+                futures::join!(join_all((0..3 * NODES).map(|_| read())), within(15_000, slow_down));
+            };
+            beside_clients(stage, Duration::from_millis(20), story).await;
+            let commits =
+                stage.history().attempts.iter().filter_map(|it| it.acknowledged()).count();
+            assert!(commits > 50, "only {commits} commits were checked");
+        });
+    }
+}
