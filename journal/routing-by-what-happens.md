@@ -39,7 +39,7 @@ So no way of writing the call is slower than the plain one. `wholesale` was forw
 
 ## Other things that kept a call at home
 
-A guest declined a transaction's advisory locks, `currval`, `txid_current` and a local custom setting, though each ends with the transaction or means the same anywhere. Parameters of users' types, texts that no session had parsed before, 17 statements and a reply of over 1 KiB kept it at home too. None was measured. `SET LOCAL`, `SAVEPOINT` and SQL's `PREPARE` still do, and `baton_unforwarded` says so.
+A guest declined a transaction's advisory locks, `currval`, `txid_current` and a local custom setting, though each ends with the transaction or means the same anywhere. Parameters of users' types, texts that no session had parsed before, 17 statements and a reply of over 1 KiB kept it at home too. None was measured. `SET LOCAL`, `SAVEPOINT` and SQL's `PREPARE` still do, and `baton_unforwarded` says so. So do advisory locks, [which a second run would meet](bugs/second-run-meets-its-own-lock.md).
 
 ## The first convoy
 

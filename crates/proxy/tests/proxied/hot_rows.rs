@@ -49,6 +49,30 @@ pub async fn sender_of_errands(stage: &Stage) -> (Raw, usize) {
 }
 
 #[test]
+fn a_second_run_finds_no_advisory_lock_of_the_first() {
+    tell(async |stage| {
+        let (mut client, before) = sender_of_errands(stage).await;
+        let origin = client.node().await;
+        let mut holder = stage.direct_to((origin + 1) % 3).await;
+        holder.say("CREATE TABLE gate AS SELECT 1 AS n").await;
+        holder.say("BEGIN; UPDATE gate SET n = 2").await;
+        let attempt = extended("SELECT pg_try_advisory_xact_lock(7)");
+        let slow = extended("SELECT n FROM gate FOR UPDATE");
+        client.send(&synced(&[attempt, call("add"), slow])).await;
+        millis(20).await;
+        stage.proxy.machine.link_to(stage.nodes[origin].machine).reset_connections();
+        stage.nodes[origin].machine.kill();
+        millis(1000).await;
+        holder.say("COMMIT").await;
+        let replies = client.replies().await;
+        assert!(
+            replies.contains("D(t)") && replies.contains(&format!("D({})", before + 1)),
+            "{replies}"
+        );
+    });
+}
+
+#[test]
 fn an_errand_whose_origin_is_lost_is_answered_from_its_homes_receipt() {
     tell(async |stage| {
         let (mut client, before) = sender_of_errands(stage).await;

@@ -12,7 +12,7 @@ pub(super) fn suits_guests(function: &str, args: &[Value]) -> bool {
         "set_config" => {
             args[2].is_true() && !args.iter().any(Value::is_null) && args[0].as_str().contains('.')
         }
-        _ if function.contains("advisory_xact_lock") => true,
+        // No advisory lock does: a guest may outlive its origin, and a second run's try would then fail.
         _ => matches!(
             function,
             "nextval"

@@ -486,9 +486,7 @@ impl Block {
 
     /// Rolls back the open transaction, if any, and leaves the status as it is.
     pub fn roll_back(&self) {
-        if self.is_open() {
-            self.env.local.engine.count_rollback(self.env.database.oid);
-        }
+        self.is_open().then(|| self.env.local.engine.count_rollback(self.env.database.oid));
         self.discard(Settings::roll_back_to);
     }
 
@@ -503,9 +501,8 @@ impl Block {
         let Some(open) = self.open.take() else { return };
         self.env.transaction().rollback();
         self.env.end();
-        let mut settings = self.env.session.settings.borrow_mut();
-        restore(&mut settings, open.settings);
-        settings.end_transaction();
+        restore(&mut self.env.session.settings.borrow_mut(), open.settings);
+        self.env.session.settings.borrow_mut().end_transaction();
     }
 
     /// That of a `CALL` outlasts the transactions which its procedure ends.

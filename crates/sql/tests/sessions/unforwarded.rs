@@ -21,15 +21,11 @@ impl Stage {
 }
 
 #[test]
-fn a_transactions_own_locks_sequences_and_long_results_go_with_it() {
+fn a_transactions_own_sequences_and_long_results_go_with_it() {
     with_bug(None, async {
         let mut stage = Stage::new().await;
         let many = vec!["SELECT WHERE false"; 40].join("; ");
         for (sql, ending) in [
-            (
-                "SELECT pg_advisory_xact_lock(7), pg_try_advisory_xact_lock_shared(8)",
-                "|t, SELECT 1",
-            ),
             (
                 "SELECT nextval('entry_id_seq') = currval('entry_id_seq'), lastval() > 0",
                 "t|t, SELECT 1",
@@ -41,20 +37,18 @@ fn a_transactions_own_locks_sequences_and_long_results_go_with_it() {
             let (answer, is_forwarded) = stage.after_a_payment(sql).await;
             assert!(answer.ends_with(ending) && is_forwarded, "{sql}: {answer}");
         }
-        assert_eq!(stage.home.ask("SELECT pg_try_advisory_lock(7)").await, "t, SELECT 1");
     });
 }
 
 #[test]
-fn its_advisory_lock_waits_for_a_holder_on_its_own_node() {
+fn advisory_locks_stay_with_the_session() {
     with_bug(None, async {
         let mut stage = Stage::new().await;
-        let (mut holder, committed) = (stage.origin_node.connect().await, errands_committed());
-        holder.run("BEGIN; SELECT pg_advisory_xact_lock(7)").await;
-        stage.origin.start_waiting(&format!("SELECT pg_advisory_xact_lock(7); {PAY}")).await;
-        holder.run("COMMIT").await;
-        assert_eq!(stage.origin.answer().await, ", SELECT 1, UPDATE 1");
-        assert_eq!(errands_committed(), committed + 1);
+        for lock in ["advisory_xact_lock", "try_advisory_xact_lock", "advisory_xact_lock_shared"] {
+            let (answer, is_forwarded) =
+                stage.after_a_payment(&format!("SELECT pg_{lock}(7)")).await;
+            assert!(answer.ends_with("SELECT 1") && !is_forwarded, "{lock}: {answer}");
+        }
     });
 }
 
