@@ -120,7 +120,7 @@ class Servers:
                     raise Failure(f"{error}\n{self.log.read_text()[-2000:]}") from None
                 time.sleep(0.1)
 
-    def start_postgres(self, clients: int) -> None:
+    def start_postgres(self, clients: int, *more: str) -> None:
         as_nobody = []
         password, data, [port] = self.folder / "password", self.folder / "data", free_ports(1)
         password.write_text(PASSWORD)
@@ -132,7 +132,7 @@ class Servers:
         initdb = [tool("initdb"), f"--pgdata={data}", f"--pwfile={password}", *options.split()]
         subprocess.run(as_nobody + initdb, cwd="/", check=True, stdout=subprocess.DEVNULL)
         settings = [f"--{each}" for each in POSTGRES_SETTINGS.split()]
-        settings.append(f"--max_connections={clients + 20}")
+        settings += [f"--max_connections={clients + 20}", *more]
         self.start("postgres", *as_nobody, tool("postgres"), "-D", data, "-p", port, *settings)
         self.ports["postgres"] = [port]
         self.run_once_ready(port, "-c", "CREATE DATABASE baton", "postgres")

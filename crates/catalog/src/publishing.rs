@@ -88,7 +88,11 @@ impl Access {
         };
         let mut table = Table::clone(&old);
         table.publishing.audiences = audiences(&publications, &table);
-        if table == *old { Ok(()) } else { self.store_relation(table.into(), false).await }
+        if table == *old {
+            return Ok(());
+        }
+        table.publishing.era += 1;
+        self.store_relation(table.into(), false).await
     }
 
     /// Gives a table that is about to be saved its audiences, whatever the caller's copy says.
@@ -109,8 +113,15 @@ impl Access {
             }
             _ => audiences(&self.publications_in_force().await?, table),
         };
-        if table.publishing.audiences != due {
-            std::sync::Arc::make_mut(table).publishing.audiences = due;
+        let era = match old {
+            Some(Relation::Table(old)) => {
+                old.publishing.era + u64::from(old.publishing.audiences != due)
+            }
+            _ => 0,
+        };
+        if (&table.publishing.audiences, table.publishing.era) != (&due, era) {
+            let publishing = &mut std::sync::Arc::make_mut(table).publishing;
+            (publishing.audiences, publishing.era) = (due, era);
         }
         Ok(())
     }

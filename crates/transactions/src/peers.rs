@@ -73,6 +73,8 @@ pub enum Answer {
     Sequence(ordered::Reply),
     Places(Vec<u32>),
     Done,
+    /// From level 3.
+    Rows(Vec<bytes::Bytes>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub enum Message {
     Noted,
     /// The change feed's head may have changed.
     Sealed,
+    /// Answer with these rows, for a round of the change feed. From level 3.
+    PastRows(u64, Vec<crate::feed::PastRow>),
 }
 
 /// The questions that await their answers.
@@ -234,6 +238,13 @@ impl NodeState {
                 let node = self.clone();
                 self.life.spawn(async move {
                     let answer = node.lift_blanket(tree).await.map(|()| Answer::Done);
+                    node.tell(from, &Message::Answer(id, answer));
+                });
+            }
+            Ok(Message::PastRows(id, wanted)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    let answer = node.read_past_rows(wanted).await.map(Answer::Rows);
                     node.tell(from, &Message::Answer(id, answer));
                 });
             }

@@ -21,7 +21,7 @@ use crate::database::NodeState;
 use crate::database::system::OWNED_TREES;
 use crate::row::cell::{Author, Body, Kind, Step, Version};
 use crate::row::fit::{MAX_VALUE, max_inline};
-use crate::{Error, Result, Sight, Transaction, Xid};
+use crate::{Database, Error, Result, Sight, Transaction, Xid};
 
 /// The value of the row of a tree that has no past.
 const HAS_NO_PAST: &[u8] = &[1];
@@ -267,10 +267,15 @@ impl Loader {
 impl NodeState {
     /// Drops those of some trees that are not owned. Their creators must have ended.
     pub async fn drop_unowned(self: &Arc<Self>, trees: &[Tree]) -> Result<()> {
+        let mut unowned = Vec::new();
         for &tree in trees {
-            if !self.is_owned(tree).await? {
-                self.forest().drop_tree(tree).await?;
-            }
+            unowned.extend((!self.is_owned(tree).await?).then_some(tree));
+        }
+        if !unowned.is_empty() {
+            Box::pin(Database(self.clone()).seal_before_drop()).await?;
+        }
+        for tree in unowned {
+            self.forest().drop_tree(tree).await?;
         }
         Ok(())
     }

@@ -54,6 +54,8 @@ pub struct Publishing {
     /// Its writers record their changes for these. There are none while its database has no slot.
     /// Only [`Access::update_audiences`](crate::Access::update_audiences) changes those of an older table.
     pub audiences: Vec<Audience>,
+    /// How often those have changed.
+    pub era: u64,
 }
 
 impl Publication {

@@ -53,6 +53,7 @@ message! {
         #[prost(uint32, tag = 1)] identity: u32,
         #[prost(uint32, optional, tag = 2)] index: Option<u32>,
         #[prost(message, repeated, tag = 3)] audiences: Vec<StoredAudience>,
+        #[prost(uint64, tag = 4)] era: u64,
     }
     StoredAudience for Audience {
         #[prost(string, tag = 1)] publication: String,

@@ -5,6 +5,7 @@ use baton_transactions::{Addition, ByKey, Doubt, Exact, Ground, Moment, Offer, R
 use baton_values::{Result, Type, Value, check_row, encode_row};
 
 use super::Cx;
+use super::capture::records_updates;
 use super::decision::{Decision, Look};
 use super::writer::{Writer, Written};
 use crate::plan::{Additive, Change};
@@ -88,16 +89,27 @@ impl Writer<'_> {
     ) -> Result<Outcome> {
         let Some(additive) = &change.additive else { return Ok(Outcome::NeedsVersion) };
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
-        let Some(offer) = row.offer(ground, || compute(self.cx, additive, decision)) else {
+        let is_recorded = records_updates(self.table);
+        if is_recorded && self.cx.run.env.access().has_changes() {
+            // The feed adds to the row that others have committed, which may not be the one in this table.
+            let lasting = self.cx.run.env.access().without_own_changes(&change.old.table);
+            if Box::pin(lasting).await?.is_none_or(|it| it.publishing != self.table.publishing) {
+                return Ok(Outcome::NeedsVersion);
+            }
+        }
+        let Some(mut offer) = row.offer(ground, || compute(self.cx, additive, decision)) else {
             return Ok(Outcome::NeedsVersion);
         };
+        if is_recorded {
+            offer.addition.require_short_row();
+        }
         let key = offer.key;
-        let outcome = Box::pin(self.press(offer, row, change, decision)).await?;
+        let outcome = Box::pin(self.press(&mut offer, row, change, decision)).await?;
         if matches!(outcome, Outcome::Added) {
             if additive.runs_checks {
                 Box::pin(decision.look(self, key, Look::Checks)).await?;
             }
-            self.finish(key, Written::Addition).await?;
+            self.finish(key, Written::Addition(&offer.addition)).await?;
         }
         Ok(outcome)
     }
@@ -105,7 +117,7 @@ impl Writer<'_> {
     /// Meets each refusal of the offer, until it is made or hopeless.
     async fn press(
         &self,
-        mut offer: Offer<'_>,
+        offer: &mut Offer<'_>,
         row: &ByKey<'_>,
         change: &Change,
         decision: &Decision<'_>,

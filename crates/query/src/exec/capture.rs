@@ -2,20 +2,26 @@
 //!
 //! Each record is a message of `pgoutput`, as a consumer will get it, or a [`Description`]. A transaction describes
 //! each table before its first change of it. So the stream needs no catalog, however late it is read.
+//!
+//! An addition doesn't know its row. A reader gets that from the feed as it is stored, and spells it by a [`Layout`].
 
 use std::sync::Arc;
 
 use baton_catalog::{Actions, Audience, Column, OrSqlError, ReplicaIdentity, Table};
 use baton_pgoutput::{self as pgoutput, Identity, Message, Old, Tuple};
 use baton_values::meter::metered;
-use baton_values::{Context, EnumType, Oid, Result, RowType, TimeZone, Type, Value, write_text};
+use baton_values::{
+ Context, EnumType, NoSession, Oid, Result, RowType, TimeZone, Type, Value, decode_table_row, write_text};
 use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 
+use super::writer::{Writer, Written};
 use crate::Environment;
 use crate::plan::identical;
 
-/// No message of `pgoutput` begins with it.
+/// No message of `pgoutput` begins with these.
 const DESCRIPTION: u8 = 0;
+const LAYOUT: u8 = 1;
 
 /// A table as it was when it was changed.
 pub struct Description {
@@ -25,6 +31,53 @@ pub struct Description {
     pub audiences: Vec<Audience>,
     /// Those for its types, and then the one for itself.
     pub messages: Vec<Bytes>,
+}
+
+/// How a table's rows were stored when one was added to.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    /// For each stored column that is sent, its type and its value in the rows that are older than it.
+    columns: Vec<Option<(Type, Value)>>,
+    sends_old_row: bool,
+}
+
+impl Layout {
+    fn of(table: &Table) -> Self {
+        let mut columns = vec![None; table.columns.len()];
+        sent_columns(table).for_each(|(at, it)| columns[at] = Some((it.ty, it.missing.clone())));
+        Self { columns, sends_old_row: key_of(table).is_none() }
+    }
+
+    /// The table that a record is the layout of, if it is one.
+    pub fn table_of(record: &[u8]) -> Option<Oid> {
+        record.strip_prefix(&[LAYOUT])?.first_chunk().copied().map(Oid::from_be_bytes)
+    }
+
+    /// `None` if it is malformed.
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        baton_wire::decode(record.get(1 + size_of::<Oid>()..)?).ok()
+    }
+
+    fn encode(&self, table: Oid, out: &mut Vec<u8>) {
+        out.put_u8(LAYOUT);
+        out.put_u32(table);
+        baton_wire::encode(self, out);
+    }
+
+    /// The update that an addition has amounted to.
+    pub fn update(&self, table: Oid, before: &[u8], after: &[u8]) -> Result<Message> {
+        let old = self.sends_old_row.then(|| self.spell(before).map(Old::Row)).transpose()?;
+        Ok(Message::Update { table, old, new: self.spell(after)? })
+    }
+
+    fn spell(&self, stored: &[u8]) -> Result<Tuple> {
+        let (columns, mut row) = (&self.columns, vec![Value::Null; self.columns.len()]);
+        let missing = |at: usize| columns[at].as_ref().map_or(&Value::Null, |it| &it.1);
+        decode_table_row(stored, |at| columns[at].is_some(), missing, &mut row)?;
+        let sent = columns.iter().zip(&row).filter_map(|(it, value)| Some((it.as_ref()?.0, value)));
+        let data = sent.map(|it| Some(it).filter(|it| !it.1.is_null()));
+        Ok(Tuple::of_texts(data, |(ty, value), out| write_text(&NoSession, ty, value, out)))
+    }
 }
 
 impl Description {
@@ -130,6 +183,10 @@ fn is_wanted(table: &Table, action: Actions) -> bool {
     table.publishing.audiences.iter().any(|it| it.actions.contains(action))
 }
 
+pub(crate) fn records_updates(table: &Table) -> bool {
+    is_wanted(table, Actions::UPDATE)
+}
+
 async fn record(env: &dyn Environment, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
     env.access().transaction().record(env.access().database(), write).await.or_sql()
 }
@@ -153,9 +210,15 @@ async fn name_type(env: &dyn Environment, ty: Type) -> Result<Option<Message>> {
     }))
 }
 
+/// Whether the note has yet to get this kind of record for the table as it is now.
+fn introduces(env: &dyn Environment, kind: u8, table: &Table) -> bool {
+    let subject = u64::from(kind) << Oid::BITS | u64::from(table.oid);
+    env.access().transaction().introduces((subject, env.access().generation().unwrap_or(u64::MAX)))
+}
+
 async fn describe(env: &dyn Environment, table: &Table) -> Result<()> {
     let access = env.access();
-    if !access.transaction().introduces((table.oid, access.generation().unwrap_or(u64::MAX))) {
+    if !introduces(env, DESCRIPTION, table) {
         return Ok(());
     }
     let (key, mut messages) = (key_of(table), Vec::new());
@@ -184,8 +247,34 @@ async fn describe(env: &dyn Environment, table: &Table) -> Result<()> {
     record(env, |out| Description::encode(table, &messages, out)).await
 }
 
+impl Writer<'_> {
+    pub(super) async fn capture(&self, key: &[u8], written: Written<'_>) -> Result<()> {
+        let (env, table) = (self.cx.run.env, self.table);
+        let (transaction, database) = (env.access().transaction(), env.access().database());
+        match written {
+            Written::Version(old, new) => {
+                // The write may have followed the row to another key than it was given.
+                let old_key = old.filter(|_| records_updates(table)).map(|it| self.rows.key_of(it));
+                if let Some(Some(key)) = old_key {
+                    transaction.record_replacement(database, table.tree, &key).await.or_sql()?;
+                }
+                capture_row(env, table, old, new).await
+            }
+            Written::Addition(addition) if records_updates(table) => {
+                describe(env, table).await?;
+                if introduces(env, LAYOUT, table) {
+                    record(env, |out| Layout::of(table).encode(table.oid, out)).await?;
+                }
+                let (subject, row) = ((table.oid, table.publishing.era), (table.tree, key));
+                transaction.record_addition(database, subject, row, addition).await.or_sql()
+            }
+            Written::Addition(_) => Ok(()),
+        }
+    }
+}
+
 /// An insert has no old row, and a delete no new one.
-pub(super) async fn capture_row(
+async fn capture_row(
     env: &dyn Environment,
     table: &Table,
     old: Option<&[Value]>,

@@ -22,7 +22,7 @@ impl Usage {
         match written {
             Written::Version(None, _) => Self { inserted: 1, ..Self::default() },
             Written::Version(_, None) => Self { deleted: 1, ..Self::default() },
-            Written::Version(..) | Written::Addition => Self { updated: 1, ..Self::default() },
+            Written::Version(..) | Written::Addition(_) => Self { updated: 1, ..Self::default() },
         }
     }
 

@@ -53,7 +53,7 @@ pub(super) enum Written<'r> {
     /// An insert has no old version, and a delete no new one.
     Version(Option<&'r [Value]>, Option<&'r [Value]>),
     /// It knows neither, and so is made only where nothing needs them: see [`crate::plan::Additive`].
-    Addition,
+    Addition(&'r baton_transactions::Addition),
 }
 
 /// New rows that have been admitted, and are yet to be written.
@@ -321,10 +321,10 @@ impl<'a> Writer<'a> {
     pub async fn finish(&self, key: &[u8], written: Written<'_>) -> Result<()> {
         let Table { foreign_keys, referenced_by, partition_of, .. } = self.table;
         self.cx.run.env.count_usage(self.table.oid, crate::Usage::of_write(written));
-        let Written::Version(old, new) = written else { return Ok(()) };
         if !self.table.publishing.audiences.is_empty() {
-            Box::pin(super::capture::capture_row(self.cx.run.env, self.table, old, new)).await?;
+            Box::pin(self.capture(key, written)).await?;
         }
+        let Written::Version(old, new) = written else { return Ok(()) };
         if let (Some(new), Some(_)) = (new, partition_of)
             && let Some(default) = self.cx.former_default(self.table).await?
         {

@@ -6,9 +6,10 @@
 
 use baton_catalog::{Column, Feature, Table};
 use baton_transactions::{Moment, Side};
-use baton_values::{Comparison, Type, Volatility, exact_range};
+use baton_values::{Comparison, FIRST_USER_OID, Type, Volatility, exact_range};
 
 use super::{Change, Expr, Insert, Kind, Node, Op, Operator, Plan, Rules, Slot};
+use crate::exec::capture::records_updates;
 
 /// An update as an addition. None of its expressions reads the row.
 #[derive(Clone, Debug, Default)]
@@ -157,6 +158,8 @@ pub(crate) fn stays_in_its_row(table: &Table, is_changed: impl Fn(usize) -> bool
         }
         // A referenced key has an index. The others count only if they are among a statement's rules.
         Feature::Referenced | Feature::Checks | Feature::Triggers | Feature::RowSecurity => true,
+        // What is recorded of the row commits or aborts with it.
+        Feature::Published => true,
         _ => false,
     })
 }
@@ -232,6 +235,7 @@ impl Additive {
         let may_be_set =
             |it: &(usize, usize)| additive.is_reservable && !table.columns[it.0].reservable;
         additive.settings.iter().all(may_be_set).then_some(())?;
+        (!records_updates(table) || additive.can_be_recorded(table)).then_some(())?;
         let is_changed = |at: usize| assignments.iter().any(|it| it.0 == at);
         if !stays_in_its_row(table, is_changed)
             || rules.generated.iter().any(|(_, value)| value.reads(|slot| is_changed(slot.0)))
@@ -251,6 +255,13 @@ impl Additive {
         (additive.is_reservable || !additive.runs_checks).then_some(())?;
         conditions.iter().try_for_each(|condition| additive.require(condition, &in_conditions))?;
         Some(additive)
+    }
+
+    /// The feed's rows follow the order of the commits, which a setting does not. They are spelled with no catalog.
+    fn can_be_recorded(&self, table: &Table) -> bool {
+        let needs_catalog = |ty: Type| ty.oid() >= FIRST_USER_OID || ty.is_oid_alias();
+        self.settings.is_empty()
+            && !table.live_columns().any(|(_, it)| needs_catalog(it.ty.element().unwrap_or(it.ty)))
     }
 
     /// `None` unless all that the condition does is to bound some of the subjects.

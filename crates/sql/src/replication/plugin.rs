@@ -3,7 +3,7 @@
 use baton_catalog::Actions;
 use baton_model::HashMap;
 use baton_pgoutput::{Lsn, Message, Options, Time};
-use baton_query::Description;
+use baton_query::{Description, Layout};
 use baton_syntax::read_name_list;
 use baton_transactions::feed::{Item, Position, Stamp};
 use baton_values::{NoSession, Oid, Result, SqlError, Type, parse_text, sql_error};
@@ -23,6 +23,8 @@ pub(crate) struct Plugin {
     wants_messages: bool,
     pub bypasses_policies: bool,
     tables: HashMap<Oid, Known>,
+    /// Each with its record.
+    layouts: HashMap<Oid, (Vec<u8>, Layout)>,
     /// A transaction that has had nothing for this consumer so far.
     unannounced: Option<(Position, Stamp)>,
 }
@@ -67,8 +69,8 @@ impl Plugin {
         } else if publications.is_empty() {
             return Err(sql_error!(INVALID_PARAMETER_VALUE, "publication_names parameter missing"));
         }
-        let (tables, bypasses_policies) = (HashMap::default(), false);
-        Ok(Self { publications, wants_messages, bypasses_policies, tables, unannounced: None })
+        let (tables, layouts, bypasses_policies, unannounced) = Default::default();
+        Ok(Self { publications, wants_messages, bypasses_policies, tables, layouts, unannounced })
     }
 
     /// Gives `send` the messages that an item leads to, each with the position for its frame.
@@ -85,6 +87,18 @@ impl Plugin {
             }
             Item::Record(_, record) if let Some(table) = Description::table_of(&record) => {
                 self.learn(table, &record)?;
+            }
+            Item::Record(_, record) if let Some(table) = Layout::table_of(&record) => {
+                if self.layouts.get(&table).is_none_or(|known| known.0 != record) {
+                    let layout = Layout::decode(&record).ok_or_else(malformed)?;
+                    self.layouts.insert(table, (record.to_vec(), layout));
+                }
+            }
+            Item::Addition { at, subject: table, before, after } => {
+                if self.prepare_for(table, Actions::UPDATE, send)? {
+                    let (_, layout) = self.layouts.get(&table).ok_or_else(malformed)?;
+                    send(at, encoded(&layout.update(table, &before, &after)?));
+                }
             }
             Item::Record(at, record) => {
                 let action = match record[0] {

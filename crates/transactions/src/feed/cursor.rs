@@ -3,8 +3,10 @@
 use baton_host::planted;
 use bytes::{Buf, Bytes, BytesMut};
 
+use super::note::{LENGTH_BYTES, Mark, first_of};
 use super::store::{COMMIT_BYTES, Feed, Stamp, malformed, open_chunk, unpack};
 use super::{Claim, Position, Refusal, Slot};
+use crate::row::addition::add_terms;
 use crate::{Error, Isolation, Result};
 
 const READ_BYTES: usize = 1 << 20;
@@ -14,6 +16,8 @@ pub enum Item {
     /// With where the transaction begins.
     Begin(Position, Stamp),
     Record(Position, Bytes),
+    /// With the row as it is stored.
+    Addition { at: Position, subject: u32, before: Bytes, after: Vec<u8> },
     Commit(Stamp),
 }
 
@@ -79,16 +83,21 @@ impl<'c> Cursor<'c> {
                     return Ok(Some(Item::Commit(stamp)));
                 }
                 Some(stamp) => {
-                    let Some(length) = self.unread.first_chunk() else { return Ok(None) };
-                    let whole = size_of_val(length) + u32::from_be_bytes(*length) as usize;
+                    let Some((is_mark, whole)) = first_of(&self.unread) else { return Ok(None) };
                     if at + whole as u64 > stamp.commit {
                         return Err(malformed());
                     } else if self.unread.len() < whole {
                         return Error::unless_room_for(whole).map(|()| None);
                     }
                     self.at += whole as u64;
-                    let record = self.unread.split_to(whole).freeze();
-                    return Ok(Some(Item::Record(at, record.slice(size_of::<u32>()..))));
+                    let record = self.unread.split_to(whole).freeze().slice(LENGTH_BYTES..);
+                    if !is_mark {
+                        return Ok(Some(Item::Record(at, record)));
+                    } else if let (Mark::Added { subject, terms, .. }, row) = Mark::open(&record)? {
+                        let (before, mut after) = (record.slice_ref(row), row.to_vec());
+                        add_terms(terms, &mut after)?;
+                        return Ok(Some(Item::Addition { at, subject, before, after }));
+                    }
                 }
                 None => {
                     let Some(stamp) = self.unread.get(..Stamp::BYTES) else { return Ok(None) };

@@ -12,10 +12,12 @@
 //! 5. What a reader is told that it has passed holds no transaction that it has yet to get.
 //! 6. The position that [`Database::seal_feed`](crate::Database::seal_feed) gives covers every acknowledged commit.
 //! 7. A new slot's position and its snapshot are those of one round.
+//! 8. An addition comes with its row as the commits before it had left that, and its row's tree lasts until then.
 //!
 //! - `note`: how a transaction collects its records, and how they are stored.
 //! - `store`: the feed's tree, with its head and the stream.
 //! - `round`: sealing.
+//! - `sums`: how a round finds the rows of additions.
 //! - `slots`: making, holding, advancing and losing slots.
 //! - `cursor`: reading the stream.
 //! - `duties`: what each life does in the background. While the feed is off, that is nothing.
@@ -26,12 +28,14 @@ mod note;
 mod round;
 mod slots;
 mod store;
+mod sums;
 
 pub use cursor::{Cursor, Item};
 pub(crate) use duties::Duties;
 pub(crate) use note::{Draft, Extent};
 pub use slots::{Claim, Loss, Refusal, Slot, Stage};
 pub use store::{Feed, Stamp};
+pub(crate) use sums::PastRow;
 
 /// An offset in the stream.
 pub type Position = u64;

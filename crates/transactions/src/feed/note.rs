@@ -1,4 +1,4 @@
-//! A transaction's note: its records, each after its length in four bytes.
+//! A transaction's note: its records and its [marks](Mark), each after its length in four bytes.
 //!
 //! | Key in its life's tree | Value |
 //! | --- | --- |
@@ -14,11 +14,12 @@ use std::sync::Arc;
 use baton_host::planted;
 use baton_model::Timestamp;
 use baton_tree::Tree;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::database::NodeState;
 use crate::row::fit::max_inline;
-use crate::{Direction, Entry, Error, Result, Scan, Sight, Statement, Transaction, Xid};
+use crate::{Addition, Direction, Entry, Error, Result, Scan, Sight, Statement, Transaction, Xid};
 
 const COVERS: u8 = 0;
 const PIECES: u8 = 1;
@@ -27,6 +28,9 @@ const KEPT_BYTES: usize = 32 << 10;
 /// With its length, a record has at least eight bytes (rule 3).
 const LEAST_RECORD_BYTES: usize = 4;
 const MOST_COVER_BYTES: usize = 32;
+/// The bit that a mark has in its length.
+const MARK: u32 = 1 << 31;
+pub(super) const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Default)]
 pub(crate) struct Draft {
@@ -34,8 +38,9 @@ pub(crate) struct Draft {
     stored: u64,
     rest: Vec<u8>,
     database: u32,
+    has_additions: bool,
     /// See [`Transaction::introduces`]. Each with the note's length at the time.
-    introduced: Vec<((u32, u64), u64)>,
+    introduced: Vec<((u64, u64), u64)>,
 }
 
 /// What a savepoint goes back to.
@@ -52,14 +57,42 @@ pub(super) struct Cover {
     pub time: i64,
     /// How many bytes lie in pieces.
     pub stored: u64,
+    /// They may have been rolled back.
+    pub has_additions: bool,
+}
+
+/// What a round must know in order to keep rule 8.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Mark<'n> {
+    /// The row has got a new version, or has been deleted.
+    Replaced { tree: Tree, key: &'n [u8] },
+    /// In the stream, the row before the addition follows. See [`Transaction::record_addition`].
+    Added { tree: Tree, key: &'n [u8], subject: u32, era: u64, terms: &'n [u8] },
+}
+
+pub(super) enum Part {
+    /// Some bytes of a record, its length included.
+    Plain(Bytes),
+    /// A whole one, without its length.
+    Mark(Bytes),
+}
+
+/// Reads a note, which may be far longer than memory.
+pub(super) struct Parts {
+    pieces: Option<Scan>,
+    end: Option<Bytes>,
+    unread: Bytes,
+    /// How much of the current record is yet to be given.
+    plain: usize,
 }
 
 /// A note that has committed.
 pub(super) struct Note {
     pub tree: Tree,
     pub xid: Xid,
+    pub committed: Timestamp,
     pub cover: Cover,
-    pub end: Vec<u8>,
+    pub end: Bytes,
 }
 
 impl Draft {
@@ -104,13 +137,67 @@ impl Note {
     pub fn of(tree: Tree, entry: &Entry<'_>) -> Result<Self> {
         let xid = Xid(u64::from_be_bytes(*entry.key.last_chunk().ok_or_else(malformed)?));
         let (cover, end) = postcard::take_from_bytes(entry.value).map_err(|_| malformed())?;
-        Ok(Self { tree, xid, cover, end: end.to_vec() })
+        let committed = entry.committed.ok_or_else(malformed)?;
+        Ok(Self { tree, xid, committed, cover, end: Bytes::copy_from_slice(end) })
+    }
+
+    pub fn parts(&self, statement: &Statement) -> Parts {
+        let pieces = (self.cover.stored > 0).then(|| pieces(statement, self.tree, self.xid, 0));
+        Parts { pieces, end: Some(self.end.clone()), unread: Bytes::new(), plain: 0 }
+    }
+}
+
+impl<'n> Mark<'n> {
+    /// With what follows it.
+    pub fn open(bytes: &'n [u8]) -> Result<(Self, &'n [u8])> {
+        postcard::take_from_bytes(bytes).map_err(|_| malformed())
+    }
+
+    pub fn heading(length: usize) -> [u8; LENGTH_BYTES] {
+        (length as u32 | MARK).to_be_bytes()
+    }
+}
+
+/// Whether these bytes begin with a mark, and how long that or their record is with its length.
+pub(super) fn first_of(bytes: &[u8]) -> Option<(bool, usize)> {
+    let heading = u32::from_be_bytes(*bytes.first_chunk()?);
+    Some((heading & MARK != 0, LENGTH_BYTES + (heading & !MARK) as usize))
+}
+
+impl Parts {
+    pub async fn next(&mut self) -> Result<Option<Part>> {
+        loop {
+            match first_of(&self.unread).filter(|_| self.plain == 0) {
+                Some((false, whole)) => self.plain = whole,
+                Some((true, whole)) if whole <= self.unread.len() => {
+                    return Ok(Some(Part::Mark(self.unread.split_to(whole).slice(LENGTH_BYTES..))));
+                }
+                _ => {}
+            }
+            if let length @ 1.. = self.plain.min(self.unread.len()) {
+                self.plain -= length;
+                return Ok(Some(Part::Plain(self.unread.split_to(length))));
+            }
+            if let Some(pieces) = &mut self.pieces
+                && let Some(piece) = Box::pin(pieces.next()).await?
+            {
+                self.unread = [&self.unread, piece.value].concat().into();
+                continue;
+            }
+            self.pieces = None;
+            self.unread = match self.end.take() {
+                Some(end) if self.unread.is_empty() => end,
+                Some(end) => [&self.unread[..], &end].concat().into(),
+                None if self.plain + self.unread.len() == 0 => return Ok(None),
+                None => return Err(malformed()),
+            };
+        }
     }
 }
 
 impl Transaction {
     /// Whether this is the first that its note hears of a subject. If so, the next record must tell of that.
-    pub fn introduces(&self, subject: (u32, u64)) -> bool {
+    pub fn introduces(&self, subject: (u64, u64)) -> bool {
         let mut draft = self.0.note.borrow_mut();
         let draft = draft.get_or_insert_default();
         let is_new = draft.introduced.iter().rev().all(|(known, _)| *known != subject);
@@ -122,14 +209,47 @@ impl Transaction {
 
     /// Adds a record to what the feed will carry if this transaction commits. The feed must have been started.
     pub async fn record(&self, database: u32, write: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        self.extend_note(database, 0, write).await
+    }
+
+    /// Call it for each update and delete of a row whose additions are recorded.
+    pub async fn record_replacement(&self, database: u32, tree: Tree, key: &[u8]) -> Result<()> {
+        self.record_mark(database, Mark::Replaced { tree, key }).await
+    }
+
+    /// Readers will get it as an [`Item::Addition`](super::Item::Addition) of this subject. It must set no column, and
+    /// must [need a short row](Addition::require_short_row) of a tree that has been committed. All changes of
+    /// that row must have been recorded since the last addition that gave the same `era`.
+    pub async fn record_addition(
+        &self,
+        database: u32,
+        (subject, era): (u32, u64),
+        (tree, key): (Tree, &[u8]),
+        addition: &Addition,
+    ) -> Result<()> {
+        self.0.note.borrow_mut().get_or_insert_default().has_additions = true;
+        let mark = Mark::Added { tree, key, subject, era, terms: addition.terms() };
+        self.record_mark(database, mark).await
+    }
+
+    async fn record_mark(&self, database: u32, mark: Mark<'_>) -> Result<()> {
+        self.extend_note(database, MARK, |out| baton_wire::encode(&mark, out)).await
+    }
+
+    async fn extend_note(
+        &self,
+        database: u32,
+        kind: u32,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<()> {
         self.writer()?;
         let mut draft = self.0.note.take().unwrap_or_default();
-        let start = draft.rest.len() + size_of::<u32>();
+        let start = draft.rest.len() + LENGTH_BYTES;
         draft.rest.resize(start, 0);
         write(&mut draft.rest);
         let (len, is_full) = (draft.rest.len() - start, draft.rest.len() >= KEPT_BYTES);
         assert!(len >= LEAST_RECORD_BYTES, "a record is too short to have a position");
-        draft.rest[start - size_of::<u32>()..start].copy_from_slice(&(len as u32).to_be_bytes());
+        draft.rest[start - LENGTH_BYTES..start].copy_from_slice(&(len as u32 | kind).to_be_bytes());
         draft.database = database;
         self.0.note.replace(Some(draft));
         match len {
@@ -199,10 +319,10 @@ impl Transaction {
             self.store_rest().await?;
         }
         let tree = node.own_notes().await?;
-        let Draft { stored, rest, database, .. } = *self.0.note.take().unwrap_or_default();
+        let Draft { stored, rest, database, has_additions, .. } = *self.0.note.take().unwrap_or_default();
         let mut value = Vec::with_capacity(MOST_COVER_BYTES + rest.len());
         let time = node.life.storage().time().read().0 / 1000;
-        baton_wire::encode(&Cover { database, time, stored }, &mut value);
+        baton_wire::encode(&Cover { database, time, stored, has_additions }, &mut value);
         value.extend(rest);
         let mut key = [COVERS; 17];
         key[1..9].copy_from_slice(&node.pipeline.latest().0.to_be_bytes());

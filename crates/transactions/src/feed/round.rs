@@ -6,8 +6,9 @@ use baton_host::{planted, rare};
 use baton_model::Timestamp;
 use baton_tree::Tree;
 
-use super::note::{self, Note};
+use super::note::{self, Mark, Note, Part};
 use super::store::{COMMIT_BYTES, Feed, Stamp};
+use super::sums::Runs;
 use super::{Loss, Position, Stage};
 use crate::errands::receipts::commit;
 use crate::{Database, Error, Isolation, Need, Result};
@@ -27,11 +28,11 @@ struct Harvest {
 }
 
 impl Harvest {
-    fn add(&mut self, committed: Timestamp, note: Note) -> Result<()> {
+    fn add(&mut self, note: Note) -> Result<()> {
         let size = |note: &Note| 2 * size_of::<Note>() + note.end.len();
         self.bytes += size(&note);
         // Only commits whose times have been forgotten share one.
-        if self.notes.insert(committed, note).is_some() {
+        if self.notes.insert(note.committed, note).is_some() {
             return Err(Error::SnapshotTooOld);
         }
         while self.bytes > self.most_bytes
@@ -74,8 +75,9 @@ impl Feed {
         if planted!("feed-sealed-in-order-of-ids") {
             notes.sort_by_key(|note| note.xid);
         }
-        for note in notes {
-            self.append_note(note).await?;
+        let mut rest = &notes[..];
+        while !rest.is_empty() {
+            rest = &rest[self.append_some(rest).await?..];
         }
         for (life, tree) in trees.into_iter().filter(|it| dead(it.0) && harvest.until == now) {
             rare!("feed: a dead life's notes are all sealed");
@@ -99,7 +101,7 @@ impl Feed {
             if note::floor_of(&entry)? >= harvest.until {
                 break;
             } else if committed > self.head.sealed && committed <= harvest.until {
-                harvest.add(committed, Note::of(tree, &entry)?)?;
+                harvest.add(Note::of(tree, &entry)?)?;
             }
             self.transaction().connection().pace().await?;
         }
@@ -117,21 +119,56 @@ impl Feed {
         Ok(())
     }
 
-    async fn append_note(&mut self, Note { tree, xid, cover, end }: Note) -> Result<()> {
+    /// Returns how many of the notes it has appended.
+    async fn append_some(&mut self, notes: &[Note]) -> Result<usize> {
+        let (mut runs, mut count) = (Runs::default(), 0);
+        while count < notes.len() && !runs.is_full() {
+            runs.survey(&self.statement, &notes[count]).await?;
+            count += 1;
+        }
+        let mut rows = runs.fetch(self.transaction().node()).await?;
+        // A transaction's stamp says where it ends, so each sum is made once ahead, for its length.
+        let mut trials = rows.clone();
+        for note in &notes[..count] {
+            let mut length = note.cover.stored + note.end.len() as u64;
+            if note.cover.has_additions {
+                let mut parts = note.parts(&self.statement);
+                while let Some(part) = parts.next().await? {
+                    length += runs.add(&mut trials, note.committed, &part)?.len() as u64;
+                }
+            }
+            self.append_note(note, length, |part| runs.add(&mut rows, note.committed, part))
+                .await?;
+        }
+        Ok(count)
+    }
+
+    /// `row_for` gives what follows a mark, and `length` counts that too.
+    async fn append_note(
+        &mut self,
+        note @ Note { cover, .. }: &Note,
+        length: u64,
+        mut row_for: impl FnMut(&Part) -> Result<Vec<u8>>,
+    ) -> Result<()> {
         let (first, head) = (self.end(), &mut self.head);
         head.number = head.number.wrapping_add(1).max(FIRST_NUMBER);
         head.time = head.time.max(cover.time);
-        let commit = first + (Stamp::BYTES + end.len()) as u64 + cover.stored;
+        let commit = first + Stamp::BYTES as u64 + length;
         let stamp =
             Stamp { commit, database: cover.database, number: head.number, time: head.time };
         self.append(first, &stamp.to_bytes()).await?;
-        if cover.stored > 0 {
-            let mut pieces = note::pieces(&self.statement, tree, xid, 0);
-            while let Some(piece) = pieces.next().await? {
-                self.append(first, piece.value).await?;
+        let mut parts = note.parts(&self.statement);
+        while let Some(part) = parts.next().await? {
+            match &part {
+                Part::Plain(bytes) => self.append(first, bytes).await?,
+                Part::Mark(mark) => {
+                    let row = row_for(&part)?;
+                    for bytes in [&Mark::heading(mark.len() + row.len())[..], mark, &row] {
+                        self.append(first, bytes).await?;
+                    }
+                }
             }
         }
-        self.append(first, &end).await?;
         if self.end() != commit {
             return Err(note::malformed());
         }
@@ -169,6 +206,18 @@ impl Database {
             if let Some(done) = done {
                 return Ok(done);
             }
+        }
+    }
+
+    /// Returns once no round will read a tree whose drop has committed (rule 8).
+    pub(crate) async fn seal_before_drop(&self) -> Result<()> {
+        if planted!("feed-rule-8-tree-is-dropped-early") {
+            return Ok(());
+        }
+        match self.seal_feed().await {
+            Err(passing @ (Error::Evicted | Error::DiskFull | Error::Outage)) => Err(passing),
+            // A damaged feed must not keep the tree. A round that needs it loses the slots.
+            _ => Ok(()),
         }
     }
 

@@ -133,7 +133,7 @@ impl Arrears {
     }
 }
 
-fn add_terms(terms: &[u8], row: &mut Vec<u8>) -> Result<()> {
+pub fn add_terms(terms: &[u8], row: &mut Vec<u8>) -> Result<()> {
     terms::apply(terms, row).ok_or_else(|| Error::malformed("addition"))
 }
 
@@ -170,6 +170,10 @@ impl<'c> Cell<'c> {
         if self.additions.iter().any(is_made) && !planted!("rule-25-repeated-post-adds-again") {
             baton_host::rare!("addition: it is posted a second time");
             return Ok(());
+        }
+        let is_short = || self.versions.first().is_some_and(|it| matches!(it.body, Body::Whole(_)));
+        if addition.needs_short_row() && !is_short() {
+            return Err(Refusal::Unfit);
         }
         let mut turn = 0;
         for (column, _) in terms::settings(&addition.stored) {

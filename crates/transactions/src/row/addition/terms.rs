@@ -21,6 +21,8 @@ const POWERS_OF_TEN: [i64; PLACES as usize + 1] = {
     powers
 };
 const SETTING: u8 = 1;
+/// A shared bound on this asks for a short row. From level 3.
+const NO_COLUMN: usize = u16::MAX as usize;
 
 /// When a bound must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +70,19 @@ impl Addition {
     pub fn set(&mut self, column: usize, field: &[u8]) {
         put_number(&mut self.stored, (column as u64) << 4 | u64::from(SETTING));
         self.stored.extend_from_slice(field);
+    }
+
+    /// Has it refused by a row that is too long to lie in its leaf.
+    pub fn require_short_row(&mut self) {
+        self.require(NO_COLUMN, Moment::Always, Side::AtLeast, 0.into());
+    }
+
+    pub(super) fn needs_short_row(&self) -> bool {
+        parse(&self.shared).flatten().any(|(column, ..)| column == NO_COLUMN)
+    }
+
+    pub(crate) fn terms(&self) -> &[u8] {
+        &self.stored
     }
 }
 
