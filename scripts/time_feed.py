@@ -20,7 +20,6 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import psycopg2
-
 from applications.servers import ENVIRONMENT, PASSWORD, Failure, Servers, psql, tool
 
 BATON = Path(os.environ.get("BATON", Path(__file__).parent.parent / "target/release/baton"))

@@ -11,7 +11,7 @@ import psycopg2
 import psycopg2.extras
 import pytest
 
-from cluster import Node, baton_up, eventually, own_processes, real_postgres
+from cluster import HERE, JAR, Node, baton_up, eventually, own_processes, real_postgres
 from moving import PROGRAMS, Session, ask, contents, repeating
 from test_proxy import proxy_of, restart
 
@@ -112,6 +112,23 @@ def test_psycopg2_reads_a_snapshot_and_then_what_follows(source: Node) -> None:
         cursor.consume_stream(consume)
     connection.close()
     assert [it[:1] for it in messages] == [b"B", b"R", b"I", b"C"] and b"later" in messages[2]
+
+
+def test_pgjdbc_resumes_after_what_it_has_confirmed(source: Node, tmp_path: Path) -> None:
+    program = HERE / "jdbc" / "FeedTest.java"
+    source.run("javac", "-Xlint:all,-path", "-Werror", "-cp", JAR, "-d", tmp_path, program)
+    assert source.run("java", "-cp", f"{JAR}:{tmp_path}", "FeedTest") == "BRI*C\nBRI*C\n"
+
+
+def test_pg_logical_replication_gets_additions_as_rows(source: Node) -> None:
+    ask(source, "ALTER TABLE account ALTER balance SET (reservable = true)")
+    ask(source, "SELECT pg_create_logical_replication_slot('node', 'pgoutput')")
+    for amount in [5, 7]:
+        ask(source, f"UPDATE account SET balance = balance + {amount} WHERE id = 1")
+    for balance in [5, 12]:
+        printed = source.run("node", HERE / "node" / "feed.mjs")
+        assert printed == f'update account {{"id":1,"balance":"{balance}"}}\n'
+        eventually(lambda: not ask(source, "SELECT 1 FROM pg_replication_slots WHERE active"))
 
 
 def test_publications_survive_a_dump(source: Node) -> None:

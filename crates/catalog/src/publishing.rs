@@ -5,16 +5,19 @@
 //! the change.
 //!
 //! One lock for each database keeps a new table from being overlooked. Whoever computes a table's audiences holds it
-//! weakly, and whoever changes what they follow from holds it strongly.
+//! weakly, and whoever changes what they follow from holds it strongly. Another does the same for messages, which
+//! follow from no publication.
 
 use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{Oid, Result};
+use baton_values::{Oid, Result, SqlState};
 
 use crate::store::{CAPTURED_KEY, MARKED_KEY, PUBLICATIONS_KEY};
 use crate::{Access, Audience, Publication, Relation, Table};
 
 /// That of `pg_publication`, which nothing else locks.
 const PUBLISHING_LOCK: Oid = 6104;
+/// That of `pg_publication_rel`, likewise.
+const MESSAGES_LOCK: Oid = 6106;
 
 /// Which databases have a part in the feed. They change only under the lock of its head.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,6 +42,20 @@ impl Access {
         self.lock(PUBLISHING_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)
     }
 
+    /// The same, and from recording messages.
+    pub async fn lock_capture(&self) -> Result<()> {
+        self.lock_publishing().await?;
+        self.lock(MESSAGES_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)
+    }
+
+    /// Whether a first slot could have to wait for this transaction, or for another that waits for it.
+    pub fn may_hold_up_capture(&self) -> bool {
+        self.transaction().used_tables().into_iter().any(|lock| {
+            let oid = lock as Oid;
+            [PUBLISHING_LOCK, MESSAGES_LOCK].contains(&oid) || self.last_seen(oid).is_some()
+        })
+    }
+
     /// Call [`Self::lock_publishing`] before reading them, and afterwards see to the [`Self::outdated_tables`].
     pub async fn set_publications(&self, publications: Vec<Publication>) -> Result<()> {
         self.require_room("publications", Some(&self.publications().await?), &publications)?;
@@ -51,7 +68,7 @@ impl Access {
         Ok(Capture { captured, marked: store.get(MARKED_KEY).await?.unwrap_or_default() })
     }
 
-    /// A database that comes to be captured, or ceases to, must be [locked](Self::lock_publishing).
+    /// A database that comes to be captured, or ceases to, must be [locked](Self::lock_capture).
     pub async fn set_capture(&self, capture: &Capture) -> Result<()> {
         self.store().put(CAPTURED_KEY, &capture.captured).await?;
         self.store().put(MARKED_KEY, &capture.marked).await
@@ -59,9 +76,33 @@ impl Access {
 
     /// Whether this database is. The answer holds until the transaction ends.
     pub async fn is_captured(&self) -> Result<bool> {
-        self.lock(PUBLISHING_LOCK, TableLock::RowExclusive, Wait::Block).await?;
+        self.is_captured_under(PUBLISHING_LOCK).await
+    }
+
+    /// The same, but it neither waits for a change of a publication nor holds one up.
+    pub async fn records_messages(&self) -> Result<bool> {
+        self.is_captured_under(MESSAGES_LOCK).await
+    }
+
+    async fn is_captured_under(&self, lock: Oid) -> Result<bool> {
+        self.lock(lock, TableLock::RowExclusive, Wait::Block).await?;
         let captured = self.store().get::<Vec<Oid>>(CAPTURED_KEY).await?;
         Ok(captured.is_some_and(|it| it.contains(&self.database())))
+    }
+
+    /// Whether a table or its parent has row security. It waits for nobody, and keeps no lock.
+    pub async fn is_secured(&self, table: &Table) -> Result<bool> {
+        let Some(of) = table.partition_of.as_ref().filter(|_| !table.security.is_enabled) else {
+            return Ok(table.security.is_enabled);
+        };
+        let _brief = self.transaction().lock_briefly();
+        let parent = match self.only(of.parent, TableLock::AccessShare, Wait::NoWait).await {
+            Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                self.peek_at(of.parent).await?
+            }
+            parent => parent?,
+        };
+        Ok(matches!(parent, Some(Relation::Table(it)) if it.security.is_enabled))
     }
 
     async fn publications_in_force(&self) -> Result<Vec<Publication>> {

@@ -25,7 +25,7 @@ pub use bind::{Polymorphs, resolve_type};
 pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
-pub use exec::capture::{Description, Layout, capture_truncation};
+pub use exec::capture::{Description, Existence, Layout, capture_truncation};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Keys, Loader, Usage, Watch, can_refer, end_long_turn,
     find_stale, fire_truncate_triggers, regenerate, taking_turns, validate_foreign_key,

@@ -159,6 +159,7 @@ fn a_stream_that_is_wrong_is_noticed() {
         "feed-note-outlasts-a-savepoint",
         "feed-rule-6-position-is-stale",
         "feed-rule-7-snapshot-is-later",
+        "feed-rule-8-run-passes-an-update",
     ] {
         let caught = (0..40).find(|&seed| {
             let (workload, bug) = (Workload::Published, Some(bug.to_owned()));

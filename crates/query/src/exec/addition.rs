@@ -93,7 +93,10 @@ impl Writer<'_> {
         if is_recorded && self.cx.run.env.access().has_changes() {
             // The feed adds to the row that others have committed, which may not be the one in this table.
             let lasting = self.cx.run.env.access().without_own_changes(&change.old.table);
-            if Box::pin(lasting).await?.is_none_or(|it| it.publishing != self.table.publishing) {
+            if Box::pin(lasting)
+                .await?
+                .is_none_or(|it| it.publishing.era != self.table.publishing.era)
+            {
                 return Ok(Outcome::NeedsVersion);
             }
         }

@@ -7,11 +7,13 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Actions, Audience, Column, OrSqlError, ReplicaIdentity, Table};
+use baton_catalog::{Actions, Audience, Column, OrSqlError, ReplicaIdentity, Table, Viewpoint};
 use baton_pgoutput::{self as pgoutput, Identity, Message, Old, Tuple};
 use baton_values::meter::metered;
 use baton_values::{
- Context, EnumType, NoSession, Oid, Result, RowType, TimeZone, Type, Value, decode_table_row, write_text};
+    Context, EnumType, NoSession, Oid, Result, RowType, TimeZone, Type, Value, decode_table_row,
+    write_text,
+};
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
@@ -22,15 +24,41 @@ use crate::plan::identical;
 /// No message of `pgoutput` begins with these.
 const DESCRIPTION: u8 = 0;
 const LAYOUT: u8 = 1;
+const EXISTENCE: u8 = 2;
 
 /// A table as it was when it was changed.
 pub struct Description {
     pub table: Oid,
-    /// It has row security.
+    /// It has row security, or its parent has.
     pub is_secured: bool,
     pub audiences: Vec<Audience>,
     /// Those for its types, and then the one for itself.
     pub messages: Vec<Bytes>,
+}
+
+/// A publication has been made or dropped. Nothing is recorded for it in between, which its readers must not pass.
+pub struct Existence<'r> {
+    pub publication: &'r str,
+    pub exists: bool,
+}
+
+impl<'r> Existence<'r> {
+    pub fn decode(record: &'r [u8]) -> Option<Self> {
+        let (exists, name) = record.strip_prefix(&[EXISTENCE])?.split_first_chunk()?;
+        Some(Self {
+            publication: str::from_utf8(name).ok()?,
+            exists: u32::from_be_bytes(*exists) != 0,
+        })
+    }
+
+    pub async fn record(&self, env: &dyn Environment) -> Result<()> {
+        let encode = |out: &mut Vec<u8>| {
+            out.put_u8(EXISTENCE);
+            out.put_u32(self.exists.into());
+            out.put_slice(self.publication.as_bytes());
+        };
+        record(env, encode).await
+    }
 }
 
 /// How a table's rows were stored when one was added to.
@@ -107,7 +135,7 @@ impl Description {
         Some(Self { table, is_secured, audiences, messages })
     }
 
-    fn encode(table: &Table, messages: &[Message], out: &mut Vec<u8>) {
+    fn encode(table: &Table, is_secured: bool, messages: &[Message], out: &mut Vec<u8>) {
         let counted = |out: &mut Vec<u8>, write: &dyn Fn(&mut Vec<u8>)| {
             out.put_u32(0);
             let start = out.len();
@@ -117,7 +145,7 @@ impl Description {
         };
         out.put_u8(DESCRIPTION);
         out.put_u32(table.oid);
-        out.put_u8(table.security.is_enabled.into());
+        out.put_u8(is_secured.into());
         out.put_u32(table.publishing.audiences.len() as u32);
         for Audience { publication, actions } in &table.publishing.audiences {
             out.put_u8(actions.bits());
@@ -164,6 +192,9 @@ impl Context for Canonical<'_> {
     }
 
     fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
+        let (access, own) = (self.0.access(), self.0.access().viewpoint());
+        access.set_viewpoint(Arc::new(Viewpoint { search_path: Vec::new(), ..*own }));
+        scopeguard::defer!(access.set_viewpoint(own));
         self.0.object_name(alias, oid)
     }
 }
@@ -244,7 +275,8 @@ async fn describe(env: &dyn Environment, table: &Table) -> Result<()> {
         },
         columns: sent_columns(table).map(column).collect(),
     }));
-    record(env, |out| Description::encode(table, &messages, out)).await
+    let is_secured = access.is_secured(table).await?;
+    record(env, |out| Description::encode(table, is_secured, &messages, out)).await
 }
 
 impl Writer<'_> {

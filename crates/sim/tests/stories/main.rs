@@ -9,6 +9,7 @@ mod disasters;
 mod disk;
 mod errands;
 mod eviction;
+mod feed;
 mod full_links;
 mod holds;
 mod mending;

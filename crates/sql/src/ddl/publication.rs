@@ -4,6 +4,7 @@ use baton_catalog::{
     Actions, Database, IndexState, OrSqlError, Privileges, Publication, Relation, ReplicaIdentity,
 };
 use baton_model::Level;
+use baton_query::Existence;
 use baton_syntax::Name;
 use baton_syntax::code::{PublicationChange, PublicationCommand};
 use baton_transactions::{Sight, TableLock};
@@ -52,7 +53,21 @@ pub(super) async fn run(env: &Env, command: &PublicationCommand) -> Result<()> {
             }
         }
     }
-    env.access.set_publications(all).await?;
+    save(env, all).await
+}
+
+async fn save(env: &Env, all: Vec<Publication>) -> Result<()> {
+    let before = env.access.publications().await?;
+    env.access.set_publications(all.clone()).await?;
+    if !env.access.is_captured().await? {
+        return Ok(());
+    }
+    for (some, others, exists) in [(&before, &all, false), (&all, &before, true)] {
+        let others = baton_model::HashSet::from_iter(others.iter().map(|it| &it.name));
+        for Publication { name, .. } in some.iter().filter(|it| !others.contains(&it.name)) {
+            Existence { publication: name, exists }.record(&**env).await?;
+        }
+    }
     update_audiences(env).await
 }
 
@@ -72,8 +87,7 @@ pub(super) async fn dispose(env: &Env, owners: &[Oid], heir: Option<Oid>) -> Res
         }
         None => all.retain(|it| !is_theirs(it)),
     }
-    env.access.set_publications(all).await?;
-    update_audiences(env).await
+    save(env, all).await
 }
 
 async fn give(env: &Env, publication: &mut Publication, heir: Oid) -> Result<()> {
@@ -190,9 +204,6 @@ async fn add_tables(env: &Env, publication: &mut Publication, names: &[Name]) ->
 /// Takes all of the tables' locks or none. One that is slow to come is asked for first the next time, so this
 /// finds the order in which the writers take them, and deadlocks with none.
 async fn update_audiences(env: &Env) -> Result<()> {
-    if !env.access.is_captured().await? {
-        return Ok(());
-    }
     let (mut tables, transaction) = (env.access.outdated_tables().await?, env.transaction());
     let start = transaction.savepoint();
     let lock_all = async || {

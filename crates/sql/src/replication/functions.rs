@@ -106,7 +106,7 @@ async fn emit(env: &Environment, args: &[Value]) -> Result<Value> {
         prefix,
         content: Bytes::copy_from_slice(content),
     };
-    let record = async |access: &Access| match access.is_captured().await? {
+    let record = async |access: &Access| match access.records_messages().await? {
         true => {
             access.transaction().record(access.database(), |out| message.encode(out)).await.or_sql()
         }

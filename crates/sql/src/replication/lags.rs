@@ -38,7 +38,7 @@ impl Engine {
             let lags =
                 slots.into_iter().filter(|it| it.stage != Stage::Reserved).map(|slot| SlotLag {
                     is_lost: slot.stage != Stage::Ready,
-                    bytes: feed.end().saturating_sub(slot.confirmed),
+                    bytes: slot.lag(feed.end()),
                     most_bytes: keep_size(&directory, slot.database)
                         .filter(|most| *most < u64::MAX),
                     name: slot.name,

@@ -3,11 +3,13 @@
 use baton_catalog::Actions;
 use baton_model::HashMap;
 use baton_pgoutput::{Lsn, Message, Options, Time};
-use baton_query::{Description, Layout};
+use baton_query::{Description, Existence, Layout};
 use baton_syntax::read_name_list;
 use baton_transactions::feed::{Item, Position, Stamp};
 use baton_values::{NoSession, Oid, Result, SqlError, Type, parse_text, sql_error};
 use bytes::Bytes;
+
+use super::no_publication;
 
 /// A table as the stream last described it.
 struct Known {
@@ -25,6 +27,8 @@ pub(crate) struct Plugin {
     tables: HashMap<Oid, Known>,
     /// Each with its record.
     layouts: HashMap<Oid, (Vec<u8>, Layout)>,
+    /// Those of its publications that the open transaction has dropped, and not made again.
+    dropped: Vec<String>,
     /// A transaction that has had nothing for this consumer so far.
     unannounced: Option<(Position, Stamp)>,
 }
@@ -69,14 +73,32 @@ impl Plugin {
         } else if publications.is_empty() {
             return Err(sql_error!(INVALID_PARAMETER_VALUE, "publication_names parameter missing"));
         }
-        let (tables, layouts, bypasses_policies, unannounced) = Default::default();
-        Ok(Self { publications, wants_messages, bypasses_policies, tables, layouts, unannounced })
+        let (tables, layouts, dropped, bypasses_policies, unannounced) = Default::default();
+        Ok(Self {
+            publications,
+            wants_messages,
+            bypasses_policies,
+            tables,
+            layouts,
+            dropped,
+            unannounced,
+        })
     }
 
     /// Gives `send` the messages that an item leads to, each with the position for its frame.
     pub fn take(&mut self, item: Item, send: &mut impl FnMut(Position, Bytes)) -> Result<()> {
         match item {
             Item::Begin(at, stamp) => self.unannounced = Some((at, stamp)),
+            Item::Commit(stamp) if let Some(name) = self.dropped.first() => {
+                let at = Lsn(stamp.end());
+                return Err(no_publication(name)
+                    .with_detail(format!(
+                        "It was dropped at {at}, so the stream may lack changes from there on."
+                    ))
+                    .with_hint(
+                        "Copy the tables again, or start at that position to go on without them.",
+                    ));
+            }
             Item::Commit(_) if self.unannounced.take().is_some() => {}
             Item::Commit(stamp) => {
                 let (commit, time) = (Lsn(stamp.commit), Time::from_unix_micros(stamp.time));
@@ -93,6 +115,11 @@ impl Plugin {
                     let layout = Layout::decode(&record).ok_or_else(malformed)?;
                     self.layouts.insert(table, (record.to_vec(), layout));
                 }
+            }
+            Item::Record(_, ref record) if let Some(change) = Existence::decode(record) => {
+                self.dropped.retain(|name| name != change.publication);
+                let own = self.publications.iter().find(|name| *name == change.publication);
+                self.dropped.extend(own.filter(|_| !change.exists).cloned());
             }
             Item::Addition { at, subject: table, before, after } => {
                 if self.prepare_for(table, Actions::UPDATE, send)? {

@@ -9,7 +9,7 @@ use baton_model::Level;
 use baton_pgoutput::Lsn;
 use baton_transactions::feed::{Claim, Position, Refusal};
 use baton_transactions::{Isolation, Need, Statement, Timeouts};
-use baton_values::{Result, SqlError, sql_error};
+use baton_values::{Result, SqlError, SqlState, sql_error};
 
 use super::briefly;
 use crate::engine::{Service, commit};
@@ -17,6 +17,8 @@ use crate::environment::Environment;
 
 const LONGEST_NAME: usize = 63;
 const WAIT_PERIOD: Duration = Duration::from_millis(100);
+/// A new slot waits for its locks in other transactions, where no search for deadlocks finds its session's.
+const PATIENCE_UNDER_LOCKS: Duration = Duration::from_secs(5);
 
 pub(crate) fn require_right(env: &Environment) -> Result<()> {
     let directory = env.access.directory();
@@ -42,6 +44,15 @@ pub(crate) fn refusal(name: &str, refusal: Refusal) -> SqlError {
         Refusal::Lost(loss) => {
             sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{slot} is lost, because {loss}")
                 .with_hint("Drop it, make a new one, and copy the tables again.")
+        }
+        Refusal::Unproven(leap) => {
+            let message = format!("{slot} must be started at its consumer's own position");
+            sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
+                .with_detail(format!(
+                    "Two storage replicas have gone on without the third. Anything that the consumer had got past {} by then is lost.",
+                    Lsn(leap)
+                ))
+                .with_hint("Give the last position that it has got, in place of 0/0.")
         }
         Refusal::Beyond(end) => {
             let message =
@@ -104,7 +115,7 @@ async fn capture(access: &Access) -> Result<()> {
     if access.capture().await?.captured.contains(&access.database()) {
         return Ok(());
     }
-    access.lock_publishing().await?;
+    access.lock_capture().await?;
     access.transaction().lock_feed().await.or_sql()?;
     let mut capture = access.capture().await?;
     for list in [&mut capture.captured, &mut capture.marked] {
@@ -146,12 +157,20 @@ impl Environment {
         let user = (self.database.oid, self.local.handle.key.pid);
         let claim = self.on_feed(service.database.reserve_slot(name, user, is_temporary)).await?;
         let claim = claim.map_err(|it| refusal(name, it))?;
-        let lock_timeout = self.session.settings.borrow().current.timeouts.lock;
+        let bound = self.access.may_hold_up_capture().then_some(PATIENCE_UNDER_LOCKS);
+        let lock_timeout =
+            self.session.settings.borrow().current.timeouts.lock.into_iter().chain(bound).min();
         let record = async {
             service.transact_briefly(catalog, lock_timeout, capture).await?;
             service.update_audiences(catalog, lock_timeout).await
         };
-        self.connection.interruptible(Box::pin(record)).await.or_sql()??;
+        let recorded = self.connection.interruptible(Box::pin(record)).await.or_sql()?;
+        recorded.map_err(|error| match bound {
+            Some(_) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                error.with_hint("Make the slot before its transaction uses any table.")
+            }
+            _ => error,
+        })?;
         let started = self.on_feed(claim.start()).await?.map_err(|it| refusal(name, it))?;
         self.replication.slots.borrow_mut().extend(is_temporary.then(|| Rc::new(claim)));
         Ok(started)

@@ -101,7 +101,7 @@ impl Service {
         let open = name.map_or_else(|| self.open_first(), |name| self.open(database, name));
         let stop = async |access: &Access| {
             if access.capture().await?.captured.contains(&database) {
-                access.lock_publishing().await?;
+                access.lock_capture().await?;
                 let feed = access.transaction().lock_feed().await.or_sql()?;
                 let (slots, mut capture) = (feed.slots().await.or_sql()?, access.capture().await?);
                 capture.captured.retain(|it| *it != database || has_slot(&slots, database));

@@ -82,8 +82,7 @@ pub(super) async fn slots(env: &Environment, out: &mut Output) -> Result<()> {
         }
         row!(out, slot_name = &slot.name, datoid = database.oid, database = &database.name);
         set!(out, temporary = slot.is_temporary, active = user.is_some(), active_pid = user);
-        let (position, lag) =
-            (Value::Xid8(slot.confirmed), feed.end().saturating_sub(slot.confirmed));
+        let (position, lag) = (Value::Xid8(slot.confirmed), slot.lag(feed.end()));
         match slot.stage {
             Stage::Reserved => {}
             Stage::Lost(_) => set!(out, confirmed_flush_lsn = position, wal_status = "lost"),

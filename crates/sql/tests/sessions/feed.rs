@@ -10,7 +10,7 @@ use baton_sql::Request;
 use crate::harness::*;
 use crate::rolls::{begin_roll, end_roll};
 
-const SLOT: &str = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+pub const SLOT: &str = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
 const STATUS: &str = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
 
 async fn replication(node: &Node, user: &str) -> Connection {
@@ -18,7 +18,7 @@ async fn replication(node: &Node, user: &str) -> Connection {
     node.connect_with(&parameters).await.expect("it may replicate")
 }
 
-async fn position(session: &mut Connection) -> Lsn {
+pub async fn position(session: &mut Connection) -> Lsn {
     let answer = session.ask("SELECT pg_current_wal_lsn()").await;
     answer.strip_suffix(", SELECT 1").expect(&answer).parse().unwrap()
 }
@@ -38,7 +38,7 @@ fn spell(tuple: &Tuple) -> String {
 }
 
 /// Reads slot `s` up to now, and confirms that. Transactions are in braces. An error ends it.
-async fn drain_as(node: &Node, user: &str, publications: &str) -> String {
+pub async fn drain_as(node: &Node, user: &str, publications: &str) -> String {
     let mut consumer = replication(node, user).await;
     let (goal, mut names, mut words) = (position(&mut consumer).await, BTreeMap::new(), Vec::new());
     consumer.send([start(publications)]);
@@ -99,12 +99,12 @@ async fn drain_as(node: &Node, user: &str, publications: &str) -> String {
     words.join(" ")
 }
 
-async fn drain(node: &Node) -> String {
+pub async fn drain(node: &Node) -> String {
     drain_as(node, "baton", "p").await
 }
 
 /// Two nodes, and a session of the first. Publication `p` has all tables, and slot `s` is made after `schema`.
-async fn published(cluster: &Cluster, schema: &str) -> (Node, Node, Connection) {
+pub async fn published(cluster: &Cluster, schema: &str) -> (Node, Node, Connection) {
     let (one, other) = (cluster.start_node(1).await, cluster.start_node(2).await);
     let mut session = one.connect().await;
     session.run(&format!("{schema}; CREATE PUBLICATION p FOR ALL TABLES")).await;
@@ -400,18 +400,19 @@ fn a_full_disk_costs_the_slowest_slot_and_the_writers_go_on() {
 }
 
 #[test]
-fn once_the_last_slot_is_gone_additions_return_and_the_cluster_falls_silent() {
+fn once_the_last_slot_is_gone_additions_that_set_return_and_the_cluster_falls_silent() {
     baton_simhost::run(1, async {
         let schema =
-            "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL); INSERT INTO t VALUES (1, 0);
+            "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL, m int); INSERT INTO t VALUES (1, 0);
             ALTER TABLE t ALTER n SET (reservable = true)";
         let (one, other, mut session) = published(&Cluster::new(), schema).await;
-        let (mut rival, add) = (other.connect().await, "UPDATE t SET n = n + 1 WHERE id = 1");
+        let (mut rival, add) =
+            (other.connect().await, "UPDATE t SET n = n + 1, m = 7 WHERE id = 1");
         session.run(&format!("BEGIN; {add}")).await;
         rival.start_waiting(add).await;
         session.run("COMMIT").await;
         rival.answer().await;
-        assert_eq!(drain(&one).await, "{ t(*id,n) t:>1|1 } { t:>1|2 }");
+        assert_eq!(drain(&one).await, "{ t(*id,n,m) t:>1|1|7 } { t:>1|2|7 }");
         session.run("SELECT pg_drop_replication_slot('s')").await;
         sleep(Duration::from_secs(5)).await;
         let ticks = one.ticks() + other.ticks();
@@ -422,7 +423,7 @@ fn once_the_last_slot_is_gone_additions_return_and_the_cluster_falls_silent() {
         session.run("COMMIT").await;
         session.run(SLOT).await;
         session.run(add).await;
-        assert_eq!(drain(&other).await, "{ t(*id,n) t:>1|5 }");
+        assert_eq!(drain(&other).await, "{ t(*id,n,m) t:>1|5|7 }");
     });
 }
 

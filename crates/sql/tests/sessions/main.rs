@@ -24,6 +24,8 @@ mod exported_snapshots;
 mod failed_commits;
 mod faults;
 mod feed;
+mod feed_additions;
+mod feed_definitions;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;

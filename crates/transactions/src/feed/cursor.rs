@@ -4,10 +4,10 @@ use baton_host::planted;
 use bytes::{Buf, Bytes, BytesMut};
 
 use super::note::{LENGTH_BYTES, Mark, first_of};
-use super::store::{COMMIT_BYTES, Feed, Stamp, malformed, open_chunk, unpack};
-use super::{Claim, Position, Refusal, Slot};
+use super::store::{Feed, Stamp, malformed, open_chunk, unpack};
+use super::{Claim, Position, Refusal};
 use crate::row::addition::add_terms;
-use crate::{Error, Isolation, Result};
+use crate::{Error, Result};
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -17,7 +17,12 @@ pub enum Item {
     Begin(Position, Stamp),
     Record(Position, Bytes),
     /// With the row as it is stored.
-    Addition { at: Position, subject: u32, before: Bytes, after: Vec<u8> },
+    Addition {
+        at: Position,
+        subject: u32,
+        before: Bytes,
+        after: Vec<u8>,
+    },
     Commit(Stamp),
 }
 
@@ -36,27 +41,15 @@ pub struct Cursor<'c> {
     passed: Position,
 }
 
-async fn look(claim: &Claim) -> Result<(Feed, Result<Slot, Refusal>)> {
-    let transaction = claim.database.connect().begin(Isolation::ReadCommitted);
-    let feed = transaction.feed().await?.ok_or_else(malformed)?;
-    let slot = claim.check(&feed).await?;
-    // Nothing is shown of a round that may yet be lost.
-    transaction.connection().confirm().await.map(|()| (feed, slot))
-}
-
 impl<'c> Cursor<'c> {
-    pub(super) async fn open(claim: &'c Claim, from: Position) -> Result<Result<Self, Refusal>> {
-        let (feed, Slot { database, confirmed, .. }) = match look(claim).await? {
-            (feed, Ok(slot)) => (feed, slot),
-            (_, Err(refusal)) => return Ok(Err(refusal)),
-        };
-        // Some clients add one to each position. Any further, and they would miss what is yet to be sealed.
-        if from > feed.end() + COMMIT_BYTES as u64 {
-            return Ok(Err(Refusal::Beyond(feed.end())));
-        }
-        let from = from.max(confirmed);
+    pub(super) async fn open(
+        claim: &'c Claim,
+        feed: &Feed,
+        database: u32,
+        from: Position,
+    ) -> Result<Self> {
         let (at, unread) = (feed.start_before(from).await?, BytesMut::new());
-        Ok(Ok(Self { claim, database, from, at, unread, open: None, passed: at }))
+        Ok(Self { claim, database, from, at, unread, open: None, passed: at })
     }
 
     /// Every transaction whose commit is below this has been given whole, or is not wanted (rule 5).
@@ -133,13 +126,17 @@ impl<'c> Cursor<'c> {
 
     /// Fetches some more of the stream, and says whether there was any.
     pub async fn fill(&mut self) -> Result<Result<bool, Refusal>> {
-        let (feed, before) = match look(self.claim).await? {
+        let (feed, before) = match self.claim.look().await? {
             (feed, Ok(_)) => (feed, self.unread.len()),
             (_, Err(refusal)) => return Ok(Err(refusal)),
         };
         let mut chunks = feed.chunks(self.fetched());
         while self.fetched() < feed.end() && self.unread.len() < before + READ_BYTES {
             let (label, packed) = open_chunk(chunks.next().await?.ok_or_else(malformed)?.value)?;
+            // What has just been fetched ends in a leap.
+            if label.start > self.fetched() && self.unread.len() > before {
+                break;
+            }
             let (bytes, skipped) = (unpack(packed)?, self.fetched().checked_sub(label.start));
             let new = skipped.and_then(|it| bytes.get(it as usize..)).ok_or_else(malformed)?;
             self.unread.extend_from_slice(new);

@@ -319,7 +319,8 @@ impl Transaction {
             self.store_rest().await?;
         }
         let tree = node.own_notes().await?;
-        let Draft { stored, rest, database, has_additions, .. } = *self.0.note.take().unwrap_or_default();
+        let Draft { stored, rest, database, has_additions, .. } =
+            *self.0.note.take().unwrap_or_default();
         let mut value = Vec::with_capacity(MOST_COVER_BYTES + rest.len());
         let time = node.life.storage().time().read().0 / 1000;
         baton_wire::encode(&Cover { database, time, stored, has_additions }, &mut value);

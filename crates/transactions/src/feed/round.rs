@@ -13,8 +13,6 @@ use super::{Loss, Position, Stage};
 use crate::errands::receipts::commit;
 use crate::{Database, Error, Isolation, Need, Result};
 
-/// Consumers may have seen commits that a restore has lost, so their positions are never used again.
-const LEAP: Position = 1 << 44;
 /// Consumers take lower numbers for PostgreSQL's special IDs.
 const FIRST_NUMBER: u32 = 3;
 
@@ -46,8 +44,8 @@ impl Harvest {
 }
 
 impl Feed {
-    /// Whether the database has gone on from an earlier point since the last round.
-    pub(super) fn has_gone_back(&self) -> bool {
+    /// Whether the database may have gone on from an earlier point since the last round.
+    pub(super) fn may_have_gone_back(&self) -> bool {
         let last_life = self.transaction().node().life.view().last_life;
         last_life.has_skipped_since(self.head.last_life)
             && !planted!("feed-rule-2-restore-unnoticed")
@@ -58,10 +56,17 @@ impl Feed {
         let (now, trees) = (self.statement.snapshot().await?, self.trees_of_notes().await?);
         let most_bytes = self.transaction().node().config.round_bytes;
         let mut harvest = Harvest { notes: BTreeMap::new(), bytes: 0, most_bytes, until: now };
-        if self.has_gone_back() {
+        let identity = self.transaction().node().life.database();
+        let is_restored = self.may_have_gone_back() && identity != self.head.identity;
+        if is_restored {
             self.lose_all(Loss::Restore).await?;
-            self.head.end += LEAP;
-        } else if self.slots().await?.iter().any(|slot| slot.stage == Stage::Ready) {
+        }
+        if self.may_have_gone_back() {
+            rare!("feed: the stream leaps");
+            self.tell_slots_of_leap().await?;
+            self.leap().await?;
+        }
+        if !is_restored && self.slots().await?.iter().any(|slot| slot.stage == Stage::Ready) {
             if self.transaction().node().horizon.get() > self.head.sealed {
                 rare!("feed: the horizon has passed the last round");
             }
@@ -83,7 +88,7 @@ impl Feed {
             rare!("feed: a dead life's notes are all sealed");
             self.drop_notes(life, tree).await?;
         }
-        self.head.sealed = harvest.until;
+        (self.head.sealed, self.head.identity) = (harvest.until, identity);
         self.head.last_life =
             self.head.last_life.max(self.transaction().node().life.view().last_life);
         self.save().await.map(|()| harvest.until == now)

@@ -9,7 +9,7 @@ use baton_host::{planted, rare};
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::store::{Feed, LATEST, SLOTS, decode, encode};
+use super::store::{COMMIT_BYTES, Feed, LATEST, LEAP, SLOTS, decode, encode, malformed};
 use super::{Cursor, Position};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::Writer;
@@ -32,6 +32,22 @@ pub struct Slot {
     pub is_temporary: bool,
     /// The last claim, with the process ID of its session.
     holder: (Xid, i32),
+    /// Where the leaps begin that it has yet to pass (rule 2).
+    leaps: Vec<Position>,
+}
+
+impl Slot {
+    /// How many bytes of the stream it needs, if that ends here.
+    pub fn lag(&self, end: Position) -> u64 {
+        end.saturating_sub(self.confirmed + LEAP * self.leaps.len() as u64)
+    }
+
+    /// Whether a consumer that has got this far has seen a round that the database has lost.
+    fn is_refuted_by(&self, position: Position) -> bool {
+        let is_within =
+            |&leap: &Position| leap + (COMMIT_BYTES as u64) < position && position < leap + LEAP;
+        self.leaps.iter().any(is_within) && !planted!("feed-rule-2-lost-position-is-served")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +64,7 @@ pub enum Loss {
     Lag,
     #[error("it was the slowest when the disk was full")]
     FullDisk,
-    #[error("the database was restored, or went on without some of its mirrors")]
+    #[error("the database was restored, or has gone on without some commits")]
     Restore,
     #[error("some changes, or the order of their commits, could not be read")]
     Gap,
@@ -68,6 +84,8 @@ pub enum Refusal {
     Lost(Loss),
     /// The stream ends at this position, which is before the one that was given.
     Beyond(Position),
+    /// The stream leaps at this position, and the reader has not said how far it had got.
+    Unproven(Position),
 }
 
 /// The right to use one slot.
@@ -151,6 +169,19 @@ impl Feed {
         Ok(())
     }
 
+    /// Call it just before the leap.
+    pub(super) async fn tell_slots_of_leap(&self) -> Result<()> {
+        for Slot { name, .. } in self.slots().await? {
+            if let Some(mut slot) =
+                self.lock_slot(&name).await?.filter(|it| it.stage == Stage::Ready)
+            {
+                slot.leaps.push(self.end());
+                self.put_slot(&slot).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Drops the slots that nobody can use again, loses those that are too far behind, and frees what no other
     /// needs. `limit` says how far each database's may lag, or `None` if that is gone. The feed must be locked.
     /// False if there is more to free.
@@ -161,7 +192,7 @@ impl Feed {
         let is_full = self.transaction().connection().database().lacks_room();
         for slot in &slots {
             let is_tied = slot.is_temporary || slot.stage == Stage::Reserved;
-            let lags_by = |most: u64| move |it: &Slot| end.saturating_sub(it.confirmed) > most;
+            let lags_by = |most: u64| move |it: &Slot| it.lag(end) > most;
             let is_orphan = is_tied && self.user_of(slot).await?.is_none();
             let Some(most) = limit(slot.database).filter(|_| !is_orphan) else {
                 if self.lock_slot(&slot.name).await?.as_ref() == Some(slot) {
@@ -240,7 +271,9 @@ impl Database {
         let claim = self.new_claim(&transaction, name);
         let (name, holder) = (name.to_owned(), (claim.writer.xid, pid));
         let (stage, confirmed) = (Stage::Reserved, feed.end());
-        feed.put_slot(&Slot { name, database, stage, confirmed, is_temporary, holder }).await?;
+        let leaps = Vec::new();
+        feed.put_slot(&Slot { name, database, stage, confirmed, is_temporary, holder, leaps })
+            .await?;
         if !feed.head.is_on {
             (feed.head.is_on, feed.head.sealed) = (true, feed.statement.snapshot().await?);
             feed.save().await?;
@@ -260,6 +293,10 @@ impl Database {
         name: &str,
         (database, pid): (Option<u32>, i32),
     ) -> Result<Result<Claim, Refusal>> {
+        // No claim outlasts a skip of lives, so each finds the stream's leaps made.
+        if self.own_transaction().feed().await?.is_some_and(|feed| feed.may_have_gone_back()) {
+            self.seal_feed().await?;
+        }
         let Some(mut locked) = self.lock_slot(name).await? else { return Ok(Err(Refusal::Absent)) };
         let LockedSlot { feed, slot, .. } = &mut locked;
         if let Some(pid) = feed.user_of(slot).await? {
@@ -280,16 +317,19 @@ impl Claim {
         &self.name
     }
 
-    /// The slot as a view of the feed shows it, if it can be read from.
-    pub(super) async fn check(&self, feed: &Feed) -> Result<Result<Slot, Refusal>> {
+    /// The feed as of now, and the slot if it can be read from.
+    pub(super) async fn look(&self) -> Result<(Feed, Result<Slot, Refusal>)> {
+        let transaction = self.database.own_transaction();
+        let feed = transaction.feed().await?.ok_or_else(malformed)?;
         let row = feed.statement.get(feed.tree, &key(&self.name), Sight::Snapshot).await?;
         let slot = row.map(|row| decode::<Slot>(&row.value)).transpose()?;
-        Ok(match slot.filter(|slot| slot.holder.0 == self.writer.xid) {
+        let slot = match slot.filter(|slot| slot.holder.0 == self.writer.xid) {
             None => Err(Refusal::Absent),
             Some(Slot { stage: Stage::Lost(loss), .. }) => Err(Refusal::Lost(loss)),
-            Some(_) if feed.has_gone_back() => Err(Refusal::Lost(Loss::Restore)),
             Some(slot) => Ok(slot),
-        })
+        };
+        // Nothing is shown of a round that may yet be lost.
+        transaction.connection().confirm().await.map(|()| (feed, slot))
     }
 
     /// Gives a reserved slot its position. From there on, the stream has just the transactions that the statement
@@ -320,9 +360,15 @@ impl Claim {
             return locked.refuse(Refusal::Absent).await;
         } else if let Stage::Lost(loss) = slot.stage {
             return locked.refuse(Refusal::Lost(loss)).await;
+        } else if slot.is_refuted_by(position) {
+            locked.feed.lose(&self.name, Loss::Restore, |_| true).await?;
+            return commit(&locked.feed.statement)
+                .await
+                .map(|()| Err(Refusal::Lost(Loss::Restore)));
         }
         let confirmed = slot.confirmed.max(position.min(locked.feed.end()));
         slot.confirmed = confirmed;
+        slot.leaps.retain(|leap| leap + LEAP > confirmed);
         locked.save().await.map(|()| Ok(confirmed))
     }
 
@@ -339,6 +385,22 @@ impl Claim {
 
     /// Reads on from the higher of this position and the slot's (rule 4).
     pub async fn read_from(&self, position: Position) -> Result<Result<Cursor<'_>, Refusal>> {
-        Cursor::open(self, position).await
+        let (feed, slot) = self.look().await?;
+        match slot {
+            Ok(slot) if slot.is_refuted_by(position) => {
+                Ok(Err(self.confirm(position).await?.err().unwrap_or(Refusal::Absent)))
+            }
+            Ok(slot) if let (0, Some(&leap)) = (position, slot.leaps.first()) => {
+                Ok(Err(Refusal::Unproven(leap)))
+            }
+            // Some clients add one to each position. Any further, and they would miss what is yet to be sealed.
+            Ok(_) if position > feed.end() + COMMIT_BYTES as u64 => {
+                Ok(Err(Refusal::Beyond(feed.end())))
+            }
+            Ok(Slot { database, confirmed, .. }) => {
+                Cursor::open(self, &feed, database, position.max(confirmed)).await.map(Ok)
+            }
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 }

@@ -7,7 +7,8 @@
 //! | 2, a life, a tree's ID | That life's tree of notes |
 //! | 3, a position | The chunk of the stream that ends there: a [`Label`], and its bytes in zstd |
 //!
-//! In the stream, a transaction is its [`Stamp`], its note, and eight bytes that stand for its commit.
+//! In the stream, a transaction is its [`Stamp`], its note, and eight bytes that stand for its commit. A leap is the
+//! stamp of a very long transaction of no database, whose other bytes are not stored.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ const TREES: u8 = 2;
 const CHUNKS: u8 = 3;
 /// Consumers take zero for no position.
 pub(super) const FIRST_POSITION: Position = 1 << 24;
+/// Consumers may have seen commits that the database has lost, so their positions are never used again.
+pub(super) const LEAP: Position = 1 << 44;
 const CHUNK_BYTES: usize = 128 << 10;
 const CHUNKS_FREED_AT_ONCE: usize = 2048;
 pub(super) const COMMIT_BYTES: usize = 8;
@@ -51,6 +54,8 @@ pub(super) struct Head {
     pub time: i64,
     /// The cluster's, at the last round. A restore or an override skips many.
     pub last_life: LifeId,
+    /// The database's ID then, which only two mirrors that go on without the third keep through such a skip.
+    pub identity: u64,
 }
 
 /// What comes before a transaction's records.
@@ -168,9 +173,9 @@ impl Transaction {
         if self.statement().insert(ROOT, POINTER, &encode(&tree)).await? != Inserted::Done {
             return self.drop_tree(tree).await;
         }
-        let (sealed, last_life) = (Timestamp(0), self.node().life.view().last_life);
-        let head =
-            Head { is_on: false, sealed, end: FIRST_POSITION, number: 0, time: 0, last_life };
+        let (sealed, end, life) = (Timestamp(0), FIRST_POSITION, &self.node().life);
+        let (last_life, identity) = (life.view().last_life, life.database());
+        let head = Head { is_on: false, sealed, end, number: 0, time: 0, last_life, identity };
         self.put(tree, HEAD, &encode(&head)).await
     }
 }
@@ -254,6 +259,13 @@ impl Feed {
             }
         }
         Ok(())
+    }
+
+    pub(super) async fn leap(&mut self) -> Result<()> {
+        let (first, Head { number, time, .. }) = (self.end(), self.head);
+        let stamp = Stamp { commit: first + LEAP - COMMIT_BYTES as u64, database: 0, number, time };
+        self.append(first, &stamp.to_bytes()).await?;
+        self.store_chunk().await.map(|()| self.head.end = stamp.end())
     }
 
     async fn store_chunk(&mut self) -> Result<()> {

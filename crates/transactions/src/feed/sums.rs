@@ -118,7 +118,8 @@ impl Runs {
             return Ok(Vec::new());
         };
         let runs = &self.tracks.get(&(tree, key.into())).ok_or_else(malformed)?.runs;
-        let &(_, run) = runs[..runs.partition_point(|it| it.0 <= at)].last().ok_or_else(malformed)?;
+        let &(_, run) =
+            runs[..runs.partition_point(|it| it.0 <= at)].last().ok_or_else(malformed)?;
         let before = rows[run].clone();
         add_terms(terms, &mut rows[run]).map(|()| before)
     }

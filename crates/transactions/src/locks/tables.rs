@@ -139,6 +139,11 @@ impl Transaction {
         BriefLocks(self.clone(), self.connection().next_serial())
     }
 
+    /// The tables on which it has a weak lock. Some may come twice.
+    pub fn used_tables(&self) -> Vec<u64> {
+        self.connection().0.session.tables.lock().iter().map(|used| used.table).collect()
+    }
+
     /// Locks `table`, which is any number that the caller chooses. The three weakest modes send no
     /// messages. Lock tables before the statement's first read.
     ///

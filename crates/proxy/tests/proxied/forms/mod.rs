@@ -4,8 +4,10 @@
 //! statement: in its counts or its error, the rows, the session's role and settings, and `baton_outcome`.
 //! One that is handed back may get `40001` instead, if the holder has freed its key and filled it again.
 //! So may one whose tail is run again from before the update that waited.
+//! On a published table it must end the same too, and the feed must lead to the same rows.
 //! `SEEDS=n` runs more seeds.
 
+mod consumer;
 mod race;
 mod rights;
 
@@ -15,6 +17,7 @@ use baton_simhost::random::{below, one_in};
 use baton_simhost::times_reached;
 use futures::future::{join_all, select};
 
+use self::consumer::Consumer;
 use self::race::{KINDS_OF_HOLDER, Race};
 use crate::raw::{Raw, extended, query, word};
 use crate::stage::{Stage, millis, tell_once};
@@ -136,7 +139,13 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     vec![first(statements.len())]
 }
 
-async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: Form) -> Ending {
+async fn run(
+    (holder, payer): (&mut Raw, &mut Raw),
+    consumer: Option<&mut Consumer>,
+    race: &Race,
+    table: &str,
+    form: Form,
+) -> Ending {
     let named = |sql: &str| sql.replace('#', table);
     let body =
         String::from_iter(race.updates.iter().map(|it| format!("{it}; t = t || found::int;")));
@@ -147,6 +156,9 @@ async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: 
     holder.must(&named(&format!("{}; {function}", race.schema))).await;
     if form.is_reservable {
         holder.must(&named("ALTER TABLE # ALTER balance SET (reservable = true)")).await;
+    }
+    if consumer.is_some() {
+        holder.must(&named("ALTER PUBLICATION p ADD TABLE #")).await;
     }
     let exchanges =
         prepare(payer, race.updates.iter().map(|it| named(it)).collect(), table, form).await;
@@ -175,6 +187,10 @@ async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: 
         has_committed: payer.value(&format!("SELECT baton_outcome('{id}')")).await == "committed",
     };
     holder.must(&named("DROP TABLE #; DROP FUNCTION pay_#")).await;
+    if let Some(consumer) = consumer {
+        let end = holder.value("SELECT pg_current_wal_lsn()").await;
+        assert_eq!(consumer.accounts_at(&end).await, ending.rows, "{race:?}\n{form:?}");
+    }
     ending
 }
 
@@ -194,7 +210,11 @@ fn tails_run_again() -> u64 {
         + times_reached("errand: its tail is run again with locks")
 }
 
-async fn compare_forms(stage: &Stage) {
+async fn compare_forms(stage: &Stage, is_published: bool) {
+    let mut consumer = match is_published {
+        true => Some(Consumer::start(stage).await),
+        false => None,
+    };
     let mut holders = join_all((0..3).map(|node| stage.direct_to(node))).await;
     let mut payers = join_all((0..3).map(|node| stage.direct_to(node))).await;
     payers.extend(join_all((0..3).map(|_| stage.client())).await);
@@ -213,7 +233,9 @@ async fn compare_forms(stage: &Stage) {
                 let payer = &mut payers[3 * usize::from(form.is_proxied) + below(3)];
                 let table = tables.next().unwrap();
                 let before = tails_run_again();
-                let ending = run(&mut holders[below(3)], payer, &race, &table, form).await;
+                let consumer = consumer.as_mut().filter(|_| plain.is_some());
+                let ending =
+                    run((&mut holders[below(3)], payer), consumer, &race, &table, form).await;
                 let has_let_go = tails_run_again() > before && race.waits_between_updates();
                 match &plain {
                     None => plain = Some(ending),
@@ -261,8 +283,22 @@ fn tell_beside_a_hot_row(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stag
 
 #[test]
 fn every_form_of_a_waiting_payment_ends_the_same() {
-    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
-    let tell = |seed| tell_beside_a_hot_row(seed, None, compare_forms);
+    compare_with_seeds(8, false);
+}
+
+#[test]
+fn every_form_of_a_waiting_payment_ends_the_same_on_a_published_table() {
+    compare_with_seeds(2, true);
+}
+
+fn compare_with_seeds(usual: u64, is_published: bool) {
+    let seeds =
+        std::env::var("SEEDS").map_or(usual, |seeds| seeds.parse().expect("SEEDS is a number"));
+    let tell = |seed| {
+        tell_beside_a_hot_row(seed, None, async move |stage| {
+            compare_forms(stage, is_published).await
+        })
+    };
     for seeds in Vec::from_iter(0..seeds).chunks(8) {
         std::thread::scope(|scope| {
             for &seed in seeds {
