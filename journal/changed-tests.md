@@ -606,3 +606,5 @@ A second reader, a model, found three of these looser. The convoy's test stopped
 | `a_server_that_missed_a_wanted_rollback_only_exits` | It has the snapshot from amid a run on three mirrors again. The lone root's test gained the cold start. |
 
 `a_routines_role_gives_way_to_the_sessions_in_an_errand` now calls its routine once beforehand, since [a first use of a custom setting](bugs/guest-resets-to-the-present-value.md) stays with the session. Its checks are the same. `a_number_that_runs_into_a_slash_is_refused` lost its mark, and must pass.
+
+Since [guests take no advisory locks](bugs/second-run-meets-its-own-lock.md), `unforwarded.rs` requires that they stay, where two of its tests required that they travel. The planted `errand-commits-for-a-dead-origin` now also skips the abort of such an errand, which would otherwise hide it.

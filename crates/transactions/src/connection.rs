@@ -328,6 +328,9 @@ impl Connection {
         let reserved = self.0.reserved.take();
         let writer = reserved.unwrap_or_else(|| self.node().writers.begin(self.0.session.id));
         self.0.session.xid.store(writer.xid.0, Ordering::Release);
+        if self.is_errand() {
+            self.abort_if_orphaned(&writer);
+        }
         writer
     }
 }

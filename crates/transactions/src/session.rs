@@ -29,6 +29,8 @@ pub struct Session {
     pub user: AtomicU32,
     /// The number of the last errand that it has run, or zero.
     pub errand: AtomicU64,
+    /// The life that sent it.
+    pub origin: AtomicU32,
     /// An ID that its proxy has been promised, and that no transaction has taken. Or zero.
     pub spare_xid: AtomicU64,
     /// The ID of its open transaction, until that has ended. Or zero.
@@ -56,6 +58,7 @@ impl Sessions {
             id,
             user,
             errand,
+            origin: AtomicU32::new(0),
             spare_xid,
             xid: AtomicU64::new(0),
             snapshot: AtomicU64::new(0),

@@ -48,28 +48,37 @@ pub async fn sender_of_errands(stage: &Stage) -> (Raw, usize) {
     panic!("no session sends errands");
 }
 
+/// The client's node dies while its errand, which has got a 7 by `attempt`, waits for a row.
+async fn lock_again(stage: &Stage, attempt: &str) {
+    let (mut client, before) = sender_of_errands(stage).await;
+    let origin = client.node().await;
+    let mut holder = stage.direct_to((origin + 1) % 3).await;
+    holder.say("CREATE TABLE gate AS SELECT 1 AS n; CREATE TABLE job AS SELECT 7 AS n").await;
+    holder.say("BEGIN; UPDATE gate SET n = 2").await;
+    let slow = extended("SELECT n FROM gate FOR UPDATE");
+    client.send(&synced(&[extended(attempt), call("add"), slow])).await;
+    millis(20).await;
+    stage.proxy.machine.link_to(stage.nodes[origin].machine).reset_connections();
+    stage.nodes[origin].machine.kill();
+    millis(1000).await;
+    holder.say("COMMIT").await;
+    let expected = format!("1 2 D(7) C 2 T D({}) C 1 2 D(2) C Z(I)", before + 1);
+    assert_eq!(client.replies().await, expected, "{attempt}");
+}
+
 #[test]
 fn a_second_run_finds_no_advisory_lock_of_the_first() {
-    tell(async |stage| {
-        let (mut client, before) = sender_of_errands(stage).await;
-        let origin = client.node().await;
-        let mut holder = stage.direct_to((origin + 1) % 3).await;
-        holder.say("CREATE TABLE gate AS SELECT 1 AS n").await;
-        holder.say("BEGIN; UPDATE gate SET n = 2").await;
-        let attempt = extended("SELECT pg_try_advisory_xact_lock(7)");
-        let slow = extended("SELECT n FROM gate FOR UPDATE");
-        client.send(&synced(&[attempt, call("add"), slow])).await;
-        millis(20).await;
-        stage.proxy.machine.link_to(stage.nodes[origin].machine).reset_connections();
-        stage.nodes[origin].machine.kill();
-        millis(1000).await;
-        holder.say("COMMIT").await;
-        let replies = client.replies().await;
-        assert!(
-            replies.contains("D(t)") && replies.contains(&format!("D({})", before + 1)),
-            "{replies}"
-        );
-    });
+    tell(async |stage| lock_again(stage, "SELECT 7 WHERE pg_try_advisory_xact_lock(7)").await);
+}
+
+#[test]
+fn a_second_run_finds_no_row_lock_of_the_first() {
+    for attempt in
+        ["SELECT n FROM job FOR UPDATE SKIP LOCKED", "SELECT n FROM job FOR UPDATE NOWAIT"]
+    {
+        let bugs = ["errand-of-the-dead-keeps-its-locks"];
+        tell_against(&bugs, async move |stage| lock_again(stage, attempt).await);
+    }
 }
 
 #[test]

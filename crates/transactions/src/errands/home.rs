@@ -1,11 +1,12 @@
 //! Receiving an errand, and answering it.
 //!
 //! No errand begins its commit once its origin is known to be dead. So when those that had begun
-//! have ended, the receipts here tell all that this life will ever commit for that origin.
+//! have ended, the receipts here tell all that this life will ever commit for that origin. The others
+//! are aborted before anybody is told so, or a second run would meet the locks of the first.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{Ordering, fence};
 use std::time::Duration;
 
 use baton_host::Instant;
@@ -14,10 +15,11 @@ use bytes::Bytes;
 
 use super::cipher::Envelope;
 use super::{Delivery, Dispatch, Stub};
+use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::peers::{Answer, Message};
 use crate::watched::Watched;
-use crate::{Connection, Database, Error, Result, Transaction};
+use crate::{Connection, Database, Error, Result, Transaction, Xid};
 
 /// An operator can't see what an errand waits for, so its origin takes over such a wait this soon.
 const BEHIND_A_CLIENT: Duration = Duration::from_millis(1500);
@@ -93,10 +95,31 @@ impl NodeState {
         self.tell(origin, &Message::Answer(number, Ok(Answer::Errand(delivery))));
     }
 
-    /// Waits until no errand of a dead origin can still commit here.
+    /// Waits until no errand of a dead origin can still commit here, or has a lock.
     pub(crate) async fn finish_errands_from(&self, origin: LifeId) {
         let is_idle = |counts: &mut HashMap<_, _>| (!counts.contains_key(&origin)).then_some(());
         self.errands.home.committing.until(is_idle).await;
+        // One that has yet to take an ID will then find its origin dead.
+        fence(Ordering::SeqCst);
+        for session in self.sessions.all() {
+            // In this order, so that the ID is not that of a later errand.
+            let xid = Xid(session.xid.load(Ordering::Acquire));
+            if xid.0 != 0
+                && session.origin.load(Ordering::Relaxed) == origin.0
+                && let Some(writer) = self.writers.get(xid)
+            {
+                self.abort_orphan(&writer);
+            }
+        }
+    }
+
+    fn abort_orphan(&self, writer: &Writer) {
+        if !baton_host::planted!("errand-of-the-dead-keeps-its-locks")
+            && !baton_host::planted!("errand-commits-for-a-dead-origin")
+        {
+            baton_host::rare!("errand: it is aborted for its dead origin");
+            self.writers.abort(writer);
+        }
     }
 }
 
@@ -125,6 +148,14 @@ impl Connection {
         self.0.session.errand.load(Ordering::Relaxed) != 0
     }
 
+    /// For an errand that has just shown its ID.
+    pub(crate) fn abort_if_orphaned(&self, writer: &Writer) {
+        fence(Ordering::SeqCst);
+        if self.node().life.view().fences(LifeId(self.0.session.origin.load(Ordering::Relaxed))) {
+            self.node().abort_orphan(writer);
+        }
+    }
+
     /// Takes a keeper's word on the line that it waits in.
     pub(crate) fn note_line(&self, still_for: Duration, length: usize) {
         let mut leaves = self.0.leaves.borrow_mut();
@@ -146,6 +177,7 @@ impl Connection {
 impl Errand {
     /// Lets the origin cancel the connection's statements, until it runs another errand.
     pub fn run_on(&self, connection: &Connection) {
+        connection.0.session.origin.store(self.origin.0, Ordering::Relaxed);
         connection.0.session.errand.store(self.number, Ordering::Relaxed);
     }
 
