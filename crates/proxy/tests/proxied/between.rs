@@ -217,6 +217,80 @@ fn a_session_between_two_nodes_is_listed_counted_and_can_be_ended() {
     });
 }
 
+impl Stage {
+    /// The only session that its database's limit allows, behind a frozen proxy.
+    async fn frozen_tenant(&self) -> (Raw, baton_simhost::Machine) {
+        let mut operator = self.direct().await;
+        operator.say("CREATE DATABASE shop CONNECTION LIMIT 1").await;
+        operator.say(&format!("CREATE USER tenant PASSWORD '{PASSWORD}'")).await;
+        let mut client = self.client_of("tenant", "shop").await;
+        let node = self.node_of(&mut client).await;
+        self.proxy.machine.pause();
+        (client, node)
+    }
+
+    /// Tries a direct log-in, once a node serves.
+    async fn admits_a_tenant(&self) -> bool {
+        let node = self.nodes.iter().position(|it| it.machine.is_running()).unwrap();
+        loop {
+            let mut client = self.call_node(node).await;
+            client.send(&opening(3 << 16, b"user\0tenant\0database\0shop\0\0")).await;
+            match client.prove(PASSWORD, None).await {
+                replies if replies.ends_with("Z(I)") => return true,
+                replies if replies.contains("E(53300)") => return false,
+                replies => assert!(replies.contains("E(57P03)"), "{replies}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_session_that_has_long_been_on_no_node_keeps_its_place_and_its_database() {
+    let bugs = ["limit-forgets-an-absent-session", "drop-forgets-an-absent-session"];
+    tell_against(&bugs, async |stage| {
+        let (mut client, node) = stage.frozen_tenant().await;
+        node.kill();
+        millis(20_000).await;
+        assert!(!stage.admits_a_tenant().await);
+        assert_eq!(stage.direct().await.say("DROP DATABASE shop").await, "E(55006) Z(I)");
+        stage.proxy.machine.resume();
+        assert_eq!(client.value("SELECT current_database()").await, "shop");
+    });
+}
+
+#[test]
+fn one_that_is_overdue_gives_them_up_for_good() {
+    for is_dropped in [false, true] {
+        tell(async move |stage| {
+            let (mut client, node) = stage.frozen_tenant().await;
+            node.kill();
+            millis(70_000).await;
+            match is_dropped {
+                true => assert_eq!(stage.direct().await.say("DROP DATABASE shop").await, "C Z(I)"),
+                false => assert!(stage.admits_a_tenant().await),
+            }
+            stage.proxy.machine.resume();
+            assert_eq!(client.say("SELECT 1").await, "E(57P01) closed");
+        });
+    }
+}
+
+#[test]
+fn after_a_cold_start_a_place_is_kept_for_a_moment_and_then_has_only_one_taker() {
+    for is_wanted_later in [false, true] {
+        tell_against(&["limit-forgets-an-absent-session"], async move |stage| {
+            let (mut client, _) = stage.frozen_tenant().await;
+            stage.lose_all_nodes().await;
+            assert!(!stage.admits_a_tenant().await);
+            assert_eq!(stage.direct().await.say("DROP DATABASE shop").await, "E(55006) Z(I)");
+            assert!(!is_wanted_later || stage.admits_a_tenant().await);
+            stage.proxy.machine.resume();
+            let answer = if is_wanted_later { "E(57P01) closed" } else { "T D(1) C Z(I)" };
+            assert_eq!(client.say("SELECT 1").await, answer);
+        });
+    }
+}
+
 #[test]
 fn a_session_whose_proxy_has_died_is_soon_listed_no_more() {
     tell(async |stage| {

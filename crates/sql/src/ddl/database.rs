@@ -176,7 +176,7 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
     }
     new.ctype = ctype_of_copy(&template, options.ctype.as_deref())?;
     take_name(env, name).await?;
-    require_unused(env, "source database", &template, false).await?;
+    require_unused(env, "source database", &template, Users::BetweenNodes).await?;
     let own = env.local.handle.activity.lock().origin;
     for left in access.all_temporary().await?.into_iter().filter(|it| it.database == template.oid) {
         if left.session == own {
@@ -206,16 +206,32 @@ async fn other_sessions(env: &Env, database: &Database) -> Result<Vec<Activity>>
     Ok(sessions)
 }
 
-/// The caller's lock keeps new sessions out. Those that are between two nodes count too, unless they
-/// are to be ended by `force`, in which case they will find their database gone.
-async fn require_unused(env: &Env, what: &str, database: &Database, force: bool) -> Result<()> {
+/// Which sessions keep a database in use. Each kind takes in those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Users {
+    /// The others will find their database gone.
+    OnANode,
+    BetweenNodes,
+    /// However long they have been on no node, until they are overdue.
+    Resumable,
+}
+
+/// The caller's lock keeps new sessions out.
+async fn require_unused(env: &Env, what: &str, database: &Database, users: Users) -> Result<()> {
     let since = baton_host::now();
-    let counts_moving = !force && database.allows_connections;
+    let users = if database.allows_connections { users } else { Users::OnANode };
+    let counts_moving = users >= Users::BetweenNodes;
     let may_miss_some = || counts_moving && env.service.peers.has_recent_death();
     let mut unused_since = None;
     loop {
         let sessions = other_sessions(env, database).await?;
-        let count = sessions.iter().filter(|it| counts_moving || !it.is_moving()).count();
+        let mut count = sessions.iter().filter(|it| counts_moving || !it.is_moving()).count();
+        if count == 0
+            && users == Users::Resumable
+            && !baton_host::planted!("drop-forgets-an-absent-session")
+        {
+            count = env.sessions_anywhere(Which::Database(database.oid)).await?.len();
+        }
         unused_since = (count == 0).then(|| unused_since.unwrap_or_else(baton_host::now));
         match count {
             0 if !may_miss_some() => return Ok(()),
@@ -252,7 +268,7 @@ async fn rename(env: &Env, name: &str, to: &str) -> Result<()> {
     };
     let database = locked(env, TableLock::AccessExclusive, find).await?;
     take_name(env, to).await?;
-    require_unused(env, "database", &database, false).await?;
+    require_unused(env, "database", &database, Users::BetweenNodes).await?;
     save(env, Database { name: to.to_owned(), ..database }).await
 }
 
@@ -277,7 +293,8 @@ async fn drop(env: &Env, name: &str, if_exists: bool, force: bool) -> Result<()>
             env.interrupt(session.pid, true).await?;
         }
     }
-    require_unused(env, "database", &database, force).await?;
+    let users = if force { Users::OnANode } else { Users::Resumable };
+    require_unused(env, "database", &database, users).await?;
     env.access.lock_directory().await?;
     env.access.empty_database(database.oid).await?;
     let remove = |directory: &mut Directory| {

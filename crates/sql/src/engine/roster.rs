@@ -1,8 +1,7 @@
 //! Knows of the sessions that are between two nodes, also if their last node has died. From level 2.
 //!
 //! Each node tells the oldest members, the *keepers*, when a session behind a proxy comes and goes. One that
-//! has lost its node stays with them for [`MOVING_TIME`], since its proxy may be gone too. It counts against
-//! its database's limit for that long.
+//! has lost its node stays with them for [`MOVING_TIME`], since its proxy may be gone too.
 //!
 //! From level 3 they also say when a session on the [roll](super::roll) is *overdue*.
 
@@ -174,8 +173,12 @@ impl Peers {
         Ok(answers.into_iter().flatten().flat_map(Answer::into_sessions).collect())
     }
 
-    /// Says of each of these origins whether its session has been waited for long enough.
-    pub async fn overdue(self: &Arc<Self>, origins: Vec<u64>) -> Result<Vec<bool>, Evicted> {
+    /// Says of each of these origins whether its session has been waited for long enough. `None` if no keeper has
+    /// heard of it, as after a restart of all nodes.
+    pub async fn overdue(
+        self: &Arc<Self>,
+        origins: Vec<u64>,
+    ) -> Result<Vec<Option<bool>>, Evicted> {
         let view = self.life.view();
         let asking = keepers(&view).map(|it| self.ask(it, Question::Overdue(origins.clone())));
         let answers = self.life.until_ended(join_all(asking)).await?.into_iter();
@@ -183,7 +186,7 @@ impl Peers {
             Answer::Overdue(opinions) => Some(opinions),
             _ => None,
         }));
-        let agreed = |at: usize| opinions.iter().filter_map(|it| it[at]).min().unwrap_or(false);
+        let agreed = |at: usize| opinions.iter().filter_map(|it| it[at]).min();
         Ok((0..origins.len()).map(agreed).collect())
     }
 

@@ -69,11 +69,28 @@ impl Environment {
         self.sessions(Which::All).await.map(merge)
     }
 
-    /// Those that are on a node, or that have just lost theirs.
-    pub async fn sessions_nearby(&self, which: Which) -> Result<Vec<Activity>> {
-        let mut rows = self.sessions(which).await?;
-        rows.extend(self.of_peers(self.service.peers.absent(which)).await?);
-        Ok(merge(rows))
+    /// Whether more than `limit` of these sessions could go on, this one included.
+    ///
+    /// One that is overdue gives up its place. So does one from before a restart of all nodes, once its proxy
+    /// has had the time to resume it. That proxy has mostly died too, and its clients must be able to return.
+    pub async fn exceeds_limit(&self, which: Which, limit: usize) -> Result<bool> {
+        let (peers, mut missing) = (&self.service.peers, self.enrolled(which).await?);
+        let mut nearby = self.sessions(which).await?;
+        nearby.extend(self.of_peers(peers.absent(which)).await?);
+        let nearby = merge(nearby);
+        let Some(room) = limit.checked_sub(nearby.len()) else { return Ok(true) };
+        let origins = |rows: &[Activity]| HashSet::from_iter(rows.iter().map(|it| it.origin));
+        let counted = origins(&nearby);
+        missing.retain(|it| !counted.contains(&it.origin));
+        if missing.len() <= room || planted!("limit-forgets-an-absent-session") {
+            return Ok(false);
+        }
+        // Some may have ended meanwhile.
+        let remaining = origins(&self.enrolled(which).await?);
+        missing.retain(|it| remaining.contains(&it.origin));
+        let (surplus, has_had_time) =
+            (missing.len().saturating_sub(room), !peers.has_recent_death());
+        Ok(Box::pin(self.without_the_lapsed(missing, surplus, has_had_time)).await?.len() > room)
     }
 
     /// One row for each session. One that has logged in by now and is left out never goes on.
@@ -84,7 +101,7 @@ impl Environment {
         let present = HashSet::from_iter(rows.iter().map(|it| it.origin));
         let missing = Vec::from_iter(enrolled.extract_if(.., |it| !present.contains(&it.origin)));
         rows.extend(enrolled);
-        rows.extend(Box::pin(self.without_the_lapsed(missing)).await?);
+        rows.extend(Box::pin(self.without_the_lapsed(missing, usize::MAX, false)).await?);
         // These matter only if they have no entry.
         rows.extend(self.of_peers(self.service.peers.absent(which)).await?);
         Ok(merge(rows))
@@ -104,14 +121,20 @@ impl Environment {
         Ok(self.listed_sessions.borrow().clone().unwrap_or_default())
     }
 
-    /// Ends those that are overdue, and returns the rest.
-    async fn without_the_lapsed(&self, mut missing: Vec<Activity>) -> Result<Vec<Activity>> {
+    /// Ends at `most` so many of those that are overdue, and returns the rest.
+    async fn without_the_lapsed(
+        &self,
+        mut missing: Vec<Activity>,
+        most: usize,
+        ends_the_unheard_of: bool,
+    ) -> Result<Vec<Activity>> {
         if missing.is_empty() {
             return Ok(missing);
         }
         let origins = missing.iter().map(|it| it.origin).collect();
         let mut is_overdue = self.of_peers(self.service.peers.overdue(origins)).await?.into_iter();
-        let overdue = Vec::from_iter(missing.extract_if(.., |_| is_overdue.next() == Some(true)));
+        let lapses = |_: &mut _| is_overdue.next().flatten().unwrap_or(ends_the_unheard_of);
+        let overdue = Vec::from_iter(missing.extract_if(.., lapses).take(most));
         if overdue.is_empty() || planted!("overdue-session-may-come-back") {
             return Ok(missing);
         }

@@ -201,7 +201,7 @@ async fn require_room(env: &Environment, role: &Role) -> Result<()> {
     ];
     for (limit, which, kind, name) in limits {
         if let Some(limit) = limit.filter(|_| !role.superuser)
-            && env.local.engine.for_login(env.sessions_nearby(which)).await?.len() > limit as usize
+            && env.local.engine.for_login(env.exceeds_limit(which, limit as usize)).await?
         {
             let message = format!("too many connections for {kind} \"{name}\"");
             return Err(sql_error!(TOO_MANY_CONNECTIONS, "{message}"));
