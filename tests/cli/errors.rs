@@ -58,7 +58,7 @@ fn no_loopback() {
     if !apart().arg("true").status().is_ok_and(|status| status.success()) {
         return eprintln!("skipped: this system gives out no network namespaces");
     }
-    for words in ["generate --accounts 10 --dir", "up --dir"] {
+    for words in ["generate --accounts 100 --dir", "up --dir"] {
         let (dir, mut command) = (tempfile::tempdir().unwrap(), apart());
         command.args(["timeout", "60", env!("CARGO_BIN_EXE_baton")]).args(words.split(' '));
         assert_advises(command.arg(dir.path().join("new")), "needs the loopback network");
