@@ -135,6 +135,7 @@ impl Cache {
     pub fn prefetch(&self, id: BlockId, mode: Mode) {
         let want = if mode == Mode::Shared { Want::Share } else { Want::Write };
         self.latch_block(id, |shard| {
+            self.offer_shadows(shard);
             let bucket = &mut shard.bucket;
             let here = bucket.mode(id) >= Some(mode) && bucket.has_frame(id);
             if !here && (bucket.has_frame(id) || !self.0.occupancy.is_full()) {
@@ -203,6 +204,7 @@ impl Cache {
         }
         let seniority = seniority.unwrap_or_else(|| self.least_seniority());
         let ticket = self.latch_block(id, |shard| {
+            self.offer_shadows(shard);
             shard.last_ticket.0 += 1;
             shard.bucket.wait(id, want, seniority, Some(shard.last_ticket));
             shard.last_ticket

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, Damage, HashMap, Outage};
+use baton_model::{BlockId, BlockMap, BucketId, Damage, HashMap, Outage, Page};
 use baton_storage::{Error, Found};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -37,6 +37,8 @@ pub(crate) struct Shard {
     pub bucket: Bucket,
     pub wakers: HashMap<Ticket, Waker>,
     pub last_ticket: Ticket,
+    /// See `recovery/shadows.rs`. They count as frames.
+    pub shadows: BlockMap<Page>,
     /// What the node-wide totals last took from this bucket.
     counted: Counted,
 }
@@ -54,6 +56,7 @@ impl Buckets {
             bucket: Bucket::new(BucketId(id as u16), roster.clone()),
             wakers: HashMap::default(),
             last_ticket: Ticket(0),
+            shadows: BlockMap::default(),
             counted: Counted::default(),
         };
         let shards = (0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect();
@@ -104,7 +107,7 @@ impl Cache {
         carry_out_all(&mut shard);
         let bucket = &shard.bucket;
         let (frames, doomed, rebuilding) =
-            (bucket.frames(), bucket.doomed(), bucket.is_rebuilding());
+            (bucket.frames() + shard.shadows.len(), bucket.doomed(), bucket.is_rebuilding());
         let now = Counted { frames, doomed, rebuilding };
         if now != shard.counted {
             self.0.occupancy.update(shard.counted, now);
@@ -161,6 +164,9 @@ impl Cache {
             }
             Effect::Hinted(block, has_come) => self.0.renewals.end(block, has_come),
             Effect::Replay(replay) => self.start_replay(replay),
+            Effect::Vet(view, blocks) => {
+                self.start_vetting(view, blocks[0].bucket(self.0.buckets.ids().len()), blocks);
+            }
             Effect::Event(event) => self.0.recovery.note(event),
         }
         None

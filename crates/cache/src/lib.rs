@@ -197,8 +197,9 @@ impl Cache {
         cache.spawn(Self::sweep_continuously);
         cache.spawn(Self::relieve_log_continuously);
         cache.spawn(Self::evict_continuously);
-        let follower = cache.clone();
+        let [follower, successor] = [(); 2].map(|()| cache.clone());
         life.spawn_on(baton_host::workers() - 1, || follower.follow_logs());
+        life.spawn_on(baton_host::workers() - 1, || successor.keep_shadows());
         let ending = cache.clone();
         baton_host::spawn(async move {
             ending.0.life.ended().await;

@@ -93,6 +93,8 @@ impl Bucket {
                 master.expect("this is the master").receive(cx, from, block, m)
             }
             Message::Report(report) => master.expect("this is the master").report(cx, from, report),
+            Message::Offer(list) => master.expect("this is the master").offer(cx, from, list),
+            Message::Bequest(locks) => self.holder.inherit(cx, &locks),
         }
     }
 
@@ -193,6 +195,31 @@ impl Bucket {
         if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {
             master.replayed(&mut self.cx, block, result);
         }
+    }
+
+    /// Ends a vetting that began in `view`. With no versions, it grants nothing.
+    pub fn vetted(&mut self, view: ViewNumber, stored: &[Version]) {
+        if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {
+            master.vetted(&mut self.cx, stored);
+        }
+    }
+}
+
+/// Recovery, as a dead node's heir.
+impl Bucket {
+    /// Asks for the locks on those of `shadows` that are current (rule 29). Each must be a version that
+    /// its block has had, and that no crash can undo. [`crate::Event::Inherited`] follows.
+    pub fn offer(&mut self, shadows: Vec<Page>) {
+        self.holder.offer(&mut self.cx, shadows);
+    }
+
+    pub fn is_offering(&self) -> bool {
+        self.holder.is_offering()
+    }
+
+    /// At most `most` of the blocks that are cached under a lock, and those that are most in use.
+    pub fn working_set(&self, most: usize) -> Vec<BlockId> {
+        self.holder.working_set(most)
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Effect {
     Hinted(BlockId, bool),
     /// Read the stored block, replay, and call [`crate::Bucket::replayed`].
     Replay(Replay),
+    /// Ask storage for these blocks' versions, and call [`crate::Bucket::vetted`].
+    Vet(ViewNumber, Vec<BlockId>),
     Event(Event),
 }
 
@@ -59,6 +61,8 @@ pub enum Event {
     LockRepaired,
     /// Storage now holds every change that the dead logs made in this bucket.
     Settled,
+    /// An offer of shadows has been answered, and so many have become current copies.
+    Inherited(usize),
 }
 
 /// Where a bucket stands in the cluster, and what it has yet to say.

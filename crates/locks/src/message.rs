@@ -60,6 +60,11 @@ pub(crate) enum Message {
     Holder(BlockId, ToHolder),
     /// Sent unasked to a bucket's new master, by every member, as it adopts the view.
     Report(Report),
+    /// From level 3. The sender has these versions of these blocks, in order of their IDs, and wants the
+    /// exclusive lock on each that is current and has no holder (rule 29).
+    Offer(Vec<(BlockId, Version)>),
+    /// The answer: the locks that it now has, each with a version that storage holds.
+    Bequest(Vec<(BlockId, Version)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

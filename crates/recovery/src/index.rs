@@ -225,6 +225,18 @@ impl LogIndex {
         chain.map(|(_, change)| change).take_while(move |change| change.version > after)
     }
 
+    /// All changes from `start` on that it has kept, and perhaps some before, a stretch of the log at a time.
+    pub fn stretches_from(
+        &self,
+        start: Lsn,
+    ) -> impl Iterator<Item = impl Iterator<Item = Change<'_>>> {
+        let first = self.segments.partition_point(|segment| segment.log.end <= start);
+        self.segments.range(first..).map(|segment| {
+            let mut rest = &segment.records[..];
+            std::iter::from_fn(move || (!rest.is_empty()).then(|| take_record(&mut rest).1))
+        })
+    }
+
     /// The change at `place` and the place of the one before, unless it has been trimmed.
     fn record(&self, place: Place) -> Option<(Place, Change<'_>)> {
         let later = self.segments.partition_point(|segment| segment.start <= place);

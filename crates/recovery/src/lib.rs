@@ -18,7 +18,9 @@ mod outline;
 mod readers;
 mod replay;
 
-use baton_model::{BlockId, Damage, LifeId, Page, Version};
+use std::ops::Range;
+
+use baton_model::{BlockId, BucketId, Damage, LifeId, Page, Version};
 use bytes::Bytes;
 pub use hot::{Cursor, HotPages};
 pub use index::LogIndex;
@@ -43,4 +45,8 @@ pub enum Message {
     LongestLog(u64),
     /// In place of the changes that were wanted: the block as the log's last change left it.
     Rebuilt { ticket: u64, page: Page },
+    /// From level 3, to a host from its successor: name at most so many of your blocks in each of these buckets.
+    WhatIsCached { buckets: Range<u16>, most: usize },
+    /// The answer for each of those buckets.
+    Cached(Vec<(BucketId, Vec<BlockId>)>),
 }

@@ -130,9 +130,28 @@ async fn run_node(
     config.buckets = cluster.scenario.buckets;
     config.handover_locks = 16;
     config.watchers = 2;
-    match cluster.scenario.stack {
-        Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
-        Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,
+    let node = async {
+        match cluster.scenario.stack {
+            Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
+            Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,
+        }
+    };
+    match cluster.scenario.has_successors {
+        true => select(pin!(node), pin!(stand_by(slot))).await.factor_first().0,
+        false => node.await,
+    }
+}
+
+/// Two members stand by for the oldest, and every other for the one before it.
+async fn stand_by(slot: &NodeMachine) -> Exit {
+    loop {
+        if let Some((life, cache)) = slot.current() {
+            let lives = Vec::from_iter(life.view().lives());
+            let place = lives.iter().position(|&it| it == life.id()).unwrap_or(0);
+            let host = if place == 2 { 0 } else { (place + lives.len() - 1) % lives.len() };
+            cache.stand_by_for(lives[host]);
+        }
+        baton_host::sleep(Duration::from_millis(20)).await;
     }
 }
 

@@ -67,6 +67,8 @@ pub enum Workload {
     Clocks,
     /// A steady load makes the proxies gather their sessions, or take them from a slow node, before the faults.
     Placement,
+    /// Every node keeps shadows of another's blocks, as a host's successor does, though all have clients.
+    Successors,
     /// Consumers keep copies of the tables from the change feed, beside a workload that the seed draws.
     Published,
 }
@@ -126,6 +128,7 @@ pub struct Scenario {
     pub has_lodgers: bool,
     pub sets_clocks: bool,
     pub shifts_sessions: bool,
+    pub has_successors: bool,
     pub has_archive: bool,
     /// Once the faults have healed, storage's disks fill up under the clients, and are freed by SQL.
     pub fills_disks: bool,
@@ -207,6 +210,7 @@ impl Scenario {
             has_lodgers: false,
             sets_clocks: false,
             shifts_sessions: false,
+            has_successors: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -257,6 +261,7 @@ impl Scenario {
             has_lodgers: false,
             sets_clocks: false,
             shifts_sessions: false,
+            has_successors: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -339,6 +344,9 @@ impl Scenario {
                 weather: Weather::Storm,
                 ..self.with_proxy_and_no_disaster()
             },
+            Workload::Successors => {
+                Self { has_successors: true, cache_blocks: self.cache_blocks.max(48), ..self }
+            }
             Workload::Spilling => Self { has_code: true, always_spills: true, ..self },
             Workload::Upgrade => {
                 Self { upgrades: true, weather: Weather::Storm, faults: self.faults.max(4), ..self }

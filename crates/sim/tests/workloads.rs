@@ -46,6 +46,17 @@ fn nobody_waits_five_seconds_after_a_node_dies_with_a_long_log() {
 }
 
 #[test]
+fn successors_inherit_only_what_is_current() {
+    for (stack, seeds, is_spread) in
+        [(Stack::Blocks, 40, false), (Stack::Blocks, 12, true), (Stack::Sql, 8, false)]
+    {
+        let sweep =
+            Sweep { workload: Workload::Successors, is_spread, ..Sweep::new(stack, 0..seeds) };
+        assert!(passes(&sweep).marks.contains_key("inheritance: a shadow is current"));
+    }
+}
+
+#[test]
 fn the_cluster_keeps_its_promises_on_block_servers() {
     for (stack, seeds) in [(Stack::Blocks, 24), (Stack::Sql, 8)] {
         passes(&Sweep { is_spread: true, ..Sweep::new(stack, 0..seeds) });

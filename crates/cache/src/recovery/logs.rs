@@ -27,7 +27,7 @@ use super::slices::Slices;
 use crate::Cache;
 
 /// How often a live log is looked at.
-const PERIOD: Duration = Duration::from_millis(50);
+pub(super) const PERIOD: Duration = Duration::from_millis(50);
 /// The rest between two reads of a live log, which leaves the worker to its sessions.
 const REST: Duration = Duration::from_millis(1);
 /// For one reading. A reader with more than two dead logs has no more in all than it has with two.
@@ -45,7 +45,7 @@ pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
 
 #[derive(Default)]
 pub(super) struct Followed {
-    growing: tokio::sync::Mutex<LogIndex>,
+    pub growing: tokio::sync::Mutex<LogIndex>,
     whole: OnceCell<LogIndex>,
     pub hot: Hot,
     /// The memory that those take.
@@ -120,7 +120,8 @@ impl Cache {
         // It needs room for two dead logs and two live ones.
         let stands_by = logs.len() >= MEMBERS_FOR_TWO_FOLLOWERS
             && config.replay_bytes as u64 >= 4 * config.longest_log();
-        logs.retain(|&log| reader(view, log) == me || stands_by && next_reader(view, log) == me);
+        let is_mine = |log| reader(view, log) == me || stands_by && next_reader(view, log) == me;
+        logs.retain(|&log| is_mine(log) || self.0.recovery.standby.ward() == Some(log));
         logs
     }
 
@@ -176,7 +177,9 @@ impl Cache {
             index.trim(extent.start);
             let (bytes, unread) = (extent.end.0 - extent.start.0, extent.end.0 - index.end().0);
             tracing::info!(%log, bytes, unread, "reading a dead node's log");
-            self.0.recovery.reports.lock().count_log(bytes);
+            if reader(&self.0.life.view(), log) == Some(self.0.life.id()) {
+                self.0.recovery.reports.lock().count_log(bytes);
+            }
             if unread < bytes {
                 rare!("a dead log was followed while it grew");
             }

@@ -10,6 +10,7 @@ mod replay;
 mod reports;
 mod scan;
 mod settle;
+mod shadows;
 mod slices;
 mod write_off;
 
@@ -29,6 +30,7 @@ use tokio::sync::{Notify, mpsc};
 
 use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
+use self::shadows::{Standby, Unvetted};
 use self::slices::Rations;
 use crate::buckets::{Counted, Shard};
 use crate::{Cache, Config};
@@ -55,6 +57,7 @@ pub(crate) struct Recovery {
     settled: Mutex<HashMap<BucketId, Arc<View>>>,
     /// The lost versions whose contents nobody needs.
     written_off: Mutex<HashMap<BlockId, Version>>,
+    standby: Standby,
 }
 
 /// What the tasks of one view's recovery share.
@@ -67,10 +70,12 @@ struct Run {
     failing: Mutex<HashMap<BlockId, Instant>>,
     /// For each master, the turn to send it a long answer.
     turns: HashMap<LifeId, tokio::sync::Mutex<()>>,
+    unvetted: Unvetted,
     is_over: AtomicBool,
     ended: Notify,
 }
 
+type Share = std::vec::IntoIter<BucketId>;
 type Changes = mpsc::UnboundedSender<Result<Answer, Damage>>;
 
 enum Answer {
@@ -117,6 +122,7 @@ impl Recovery {
             reports,
             settled,
             written_off,
+            standby: Standby::default(),
         }
     }
 
@@ -136,11 +142,19 @@ impl Recovery {
 impl Cache {
     /// Ends the last view's run, opens the mailbox of this one's, and starts to read the logs.
     pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Inbox {
-        let ((mailbox, messages), (tickets, failing, is_over, ended)) =
+        let ((mailbox, messages), (tickets, failing, unvetted, is_over, ended)) =
             (mpsc::unbounded_channel(), Default::default());
         let turns = view.lives().map(|life| (life, Default::default())).collect();
-        let run =
-            Arc::new(Run { view: view.clone(), mailbox, tickets, failing, turns, is_over, ended });
+        let run = Arc::new(Run {
+            view: view.clone(),
+            mailbox,
+            tickets,
+            failing,
+            turns,
+            unvetted,
+            is_over,
+            ended,
+        });
         if let Some(last) = self.0.recovery.current.lock().replace(run.clone()) {
             last.is_over.store(true, SeqCst);
             last.ended.notify_waiters();
@@ -197,6 +211,10 @@ impl Cache {
                 let _ = waiter.send(Ok(Answer::Page(page)));
             }
             Message::LongestLog(bytes) => self.0.log_limit.hear(from, bytes),
+            Message::WhatIsCached { buckets, most } => {
+                self.tell(from, view, self.list_cached(buckets, most));
+            }
+            Message::Cached(lists) => self.0.recovery.standby.hear(from, lists),
             message => drop(run.mailbox.send(message)),
         }
     }
@@ -236,14 +254,20 @@ impl Cache {
         });
     }
 
-    /// Has every bucket adopt the view, and so send its report. All workers share the work.
+    /// Has every bucket adopt the view, and so send its report.
     async fn visit_buckets(&self) {
+        let visit = async |cache: Self, share: Share| share.for_each(|id| cache.latch(id, |_| ()));
+        self.share_buckets(visit).await;
+    }
+
+    /// Has each worker do `work` on a share of the buckets.
+    async fn share_buckets(&self, work: impl AsyncFnOnce(Self, Share) + Copy + Send + 'static) {
         let (workers, (working, mut done)) = (baton_host::workers(), mpsc::channel::<()>(1));
         for worker in 0..workers {
             let (cache, working) = (self.clone(), working.clone());
             self.0.life.spawn_on(worker, async move || {
                 let share = cache.0.buckets.ids().skip(worker).step_by(workers);
-                share.for_each(|id| cache.latch(id, |_| ()));
+                work(cache, Vec::from_iter(share).into_iter()).await;
                 drop(working);
             });
         }

@@ -112,6 +112,14 @@ impl Recovery {
             Event::LockRepaired => {
                 self.reports.lock().running().into_iter().for_each(|it| it.locks_touched += 1);
             }
+            Event::Inherited(count) => {
+                self.reports
+                    .lock()
+                    .running()
+                    .into_iter()
+                    .for_each(|it| it.locks_touched += count as u64);
+                self.standby.answered.notify_waiters();
+            }
             Event::Settled => self.progress.notify_waiters(),
         }
     }

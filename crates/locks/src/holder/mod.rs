@@ -2,6 +2,7 @@
 
 mod frame;
 mod glimpses;
+mod inheritance;
 mod lingering;
 mod transfer;
 mod upkeep;
@@ -27,11 +28,13 @@ pub(crate) struct Holder {
     /// How many frames are [`Usage::Doomed`].
     doomed: usize,
     last_stay: Stay,
+    /// The shadows whose locks the master has been asked for, in order of their IDs.
+    offered: Vec<Page>,
 }
 
 impl Holder {
     pub(crate) fn frames(&self) -> usize {
-        self.frames.len()
+        self.frames.len() + self.offered.len()
     }
 
     pub(crate) fn doomed(&self) -> usize {
@@ -160,6 +163,7 @@ impl Holder {
         let shared = self.bare_shared.keys().copied().chain(shared).collect();
         let exclusive = self.bare_exclusive.keys().copied().chain(exclusive).collect();
         cx.send(cx.assignment.master, Message::Report(Report { shared, exclusive, images }));
+        self.send_offer(cx);
         busy.into_iter().for_each(|block| self.advance(cx, block));
     }
 

@@ -132,7 +132,7 @@ impl Frame {
         traffic
     }
 
-    fn set_mode(&mut self, cx: &Context, block: BlockId, mode: Option<Mode>) {
+    pub(super) fn set_mode(&mut self, cx: &Context, block: BlockId, mode: Option<Mode>) {
         self.mode = mode;
         observe!("lock", cx.roster.me.0.into(), block.0, mode.map_or(0, |mode| mode as u64 + 1));
     }

@@ -4,6 +4,7 @@
 //! *orphan*: its current version must be rebuilt from past images and dead logs (see `orphans`).
 
 mod directory;
+mod inheritance;
 mod orphans;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use baton_host::{planted, rare};
 use baton_model::{BlockId, BlockMap, LifeId, Version, ViewNumber};
 
 use self::directory::Directory;
+use self::inheritance::Offer;
 use self::orphans::DeadLogs;
 use crate::effect::{Context, Effect, Event};
 use crate::message::{Grant, Mode, Need, Order, Report, ToHolder, ToMaster};
@@ -26,6 +28,7 @@ pub(crate) struct Master {
     directory: Directory,
     work: BlockMap<Work>,
     dead: DeadLogs,
+    offer: Option<Box<Offer>>,
     is_tabulated: bool,
 }
 
@@ -118,6 +121,7 @@ impl Master {
             directory: Directory::default(),
             work: BlockMap::default(),
             dead: DeadLogs::new(&cx.roster.view),
+            offer: None,
             is_tabulated: false,
         }
     }
@@ -154,6 +158,7 @@ impl Master {
     /// Adopts a view that leaves this bucket here. Only blocks with a job are visited (rule 13).
     pub(crate) fn adopt(&mut self, cx: &mut Context) {
         self.dead.adopt(&cx.roster.view);
+        self.restart_offer(cx);
         let (roster, view) = (cx.roster.clone(), cx.view());
         if let Stage::Rebuilding(awaited) = &mut self.stage {
             *awaited &= roster.survivors_since(cx.assignment.epoch);
@@ -198,6 +203,7 @@ impl Master {
         if self.stage == Stage::Unscanned {
             self.complete_directory();
         }
+        self.vet_offer(cx);
         for block in self.work.sorted_blocks() {
             self.advance(cx, block);
         }
@@ -355,6 +361,7 @@ impl Master {
     /// Runs the block's jobs until one has to wait.
     fn advance(&mut self, cx: &mut Context, block: BlockId) {
         while !self.is_rebuilding()
+            && !self.is_reserved(block)
             && let Some(Work { jobs, step: Step::Idle, .. }) = self.work.get(&block)
         {
             let Some(&job) = jobs.front() else {
@@ -444,9 +451,13 @@ impl Master {
 
     /// Storage holds the current version, whichever that is.
     fn stored_in_full(&mut self, cx: &mut Context, block: BlockId) {
+        self.stored(cx, block, self.newest_unstored(cx, block).unwrap_or_default(), None);
+    }
+
+    /// The newest version in a past image or a dead log, that storage is not known to hold.
+    fn newest_unstored(&self, cx: &Context, block: BlockId) -> Option<Version> {
         let image = self.directory.newest_image(&cx.roster, block).map(|(_, version)| version);
-        let logged = self.dead.history(block).map(|history| history.last_version());
-        self.stored(cx, block, image.max(logged).unwrap_or_default(), None);
+        image.max(self.dead.history(block).map(|history| history.last_version()))
     }
 }
 

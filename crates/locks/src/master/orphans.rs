@@ -39,6 +39,11 @@ impl DeadLogs {
         }
     }
 
+    /// `None` until pass one ends.
+    pub(super) fn is_readable(&self) -> Option<bool> {
+        self.scan.as_ref().map(Result::is_ok)
+    }
+
     pub(super) fn history(&self, block: BlockId) -> Option<&History> {
         self.scan.as_ref()?.as_ref().ok()?.get(&block)
     }

@@ -100,3 +100,23 @@ fn hints_and_a_crash() {
 fn everything_at_once() {
     check(2, Budget { reads: 1, crashes: 2, joins: 1, checkpoints: 1, evictions: 1, ..writes(1) });
 }
+
+#[test]
+fn an_heir_and_two_crashes() {
+    check(3, Budget { offers: 1, crashes: 2, ..writes(2) });
+}
+
+#[test]
+fn an_heir_beside_readers_and_evictions() {
+    check(3, Budget { offers: 1, reads: 1, evictions: 1, crashes: 1, ..writes(1) });
+}
+
+#[test]
+fn an_heir_beside_writers_and_evictions() {
+    check(3, Budget { offers: 1, evictions: 1, crashes: 1, ..writes(2) });
+}
+
+#[test]
+fn two_heirs_and_a_join() {
+    check(2, Budget { offers: 2, joins: 1, crashes: 1, ..writes(2) });
+}

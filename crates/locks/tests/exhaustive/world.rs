@@ -27,12 +27,15 @@ pub struct Budget {
     pub checkpoints: u8,
     pub evictions: u8,
     pub hints: u8,
+    pub offers: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Ask(LifeId, Want),
     AskForHint(LifeId),
+    /// Of a shadow at any version that is durable.
+    Offer(LifeId, Version),
     Checkpoint(LifeId),
     Evict(LifeId),
     /// The second life takes the bucket, if the first had it.
@@ -58,6 +61,8 @@ struct Node {
     /// What the node's one user waits for, the oldest version that it may get, and its ticket.
     user: Option<(Want, Version, Ticket)>,
     settling: bool,
+    /// What storage answers to the vetting that is under way. It is taken at once, and so is as stale as can be.
+    vetted: Version,
 }
 
 /// Position n holds the log's nth change.
@@ -131,7 +136,8 @@ impl World {
     pub fn is_stuck(&self) -> bool {
         let mut due = Vec::new();
         self.due(&mut due);
-        let waits = self.nodes.values().any(|node| node.user.is_some());
+        let waits =
+            self.nodes.values().any(|node| node.user.is_some() || node.bucket.is_offering());
         due.is_empty() && (waits || !self.view.unretired.is_empty())
     }
 
@@ -181,6 +187,10 @@ impl World {
                 offer(budget.reads, Action::Ask(life, Want::Look));
             }
             offer(budget.hints, Action::AskForHint(life));
+            if !node.view.unretired.is_empty() {
+                let versions = (0..=self.durable_version().0).map(Version);
+                versions.for_each(|version| offer(budget.offers, Action::Offer(life, version)));
+            }
             if node.bucket.has_frame(BLOCK) || life == master {
                 offer(budget.checkpoints, Action::Checkpoint(life));
             }
@@ -222,6 +232,11 @@ impl World {
             Action::AskForHint(life) => {
                 self.budget.hints -= 1;
                 self.on(life, |node| node.bucket.ask_for_hint(BLOCK));
+            }
+            Action::Offer(life, version) => {
+                self.budget.offers -= 1;
+                let shadow = self.page(version);
+                self.on(life, |node| node.bucket.offer(vec![shadow]));
             }
             Action::Checkpoint(life) => {
                 self.budget.checkpoints -= 1;
@@ -296,7 +311,8 @@ impl World {
     fn start(&mut self, life: LifeId) {
         let view = self.view.clone();
         let bucket = Bucket::new(BucketId(0), Arc::new(Roster::new(life, view.clone())));
-        let node = Node { bucket, view, pending: Vec::new(), user: None, settling: false };
+        let (pending, user, settling, vetted) = Default::default();
+        let node = Node { bucket, view, pending, user, settling, vetted };
         self.nodes.insert(life, Arc::new(node));
         self.logs.insert(life, Log::default());
         self.on(life, |_| ());
@@ -333,7 +349,7 @@ impl World {
             assert!(*version <= self.durable_version(), "a hint shows what a crash could undo");
             self.send(life, self.nodes[&life].view.number, *to, envelope.clone());
         }
-        let stored = self.page(self.stored);
+        let (stored, version_when_asked) = (self.page(self.stored), self.nodes[&life].vetted);
         let replayed = match effect {
             Effect::Replay(job) => self.replay(job),
             _ => None,
@@ -345,6 +361,7 @@ impl World {
             Effect::Replay(job) => {
                 replayed.into_iter().for_each(|it| node.bucket.replayed(BLOCK, job.view, Ok(it)));
             }
+            Effect::Vet(view, _) => node.bucket.vetted(view, &[version_when_asked]),
             Effect::SendCopy { .. } => {}
             other => unreachable!("{other:?}"),
         });
@@ -385,6 +402,10 @@ impl World {
                     node.bucket.durable(BLOCK, lsn);
                 }
                 Effect::Event(_) | Effect::Hinted(..) => {}
+                Effect::Vet(..) => {
+                    node.vetted = self.stored;
+                    node.pending.push(effect);
+                }
                 effect => node.pending.push(effect),
             }
         }

@@ -72,8 +72,11 @@ impl<'a> Poll<'a> {
         // A newcomer gets nothing until it has had time to start, unless one step is all it takes. And
         // a crash's recovery is not made to wait for any other bucket.
         let share = view.buckets.len() / (staying.len() + admit.len()).max(1);
-        let hands_over =
-            if admit.is_empty() { handover.is_due && evict.is_empty() } else { step >= share };
+        let is_recovering = !(evict.is_empty() && view.unretired.is_empty());
+        let hands_over = match admit.is_empty() {
+            true => handover.is_due && evict.is_empty(),
+            false => step >= share && !is_recovering,
+        };
         let hand_over = if hands_over { step } else { 0 };
 
         let changes = hands_over || !(evict.is_empty() && admit.is_empty() && retire.is_empty());

@@ -18,6 +18,7 @@ mod outcomes;
 mod placement;
 mod recovery;
 mod sessions;
+mod shadows;
 mod sickness;
 mod snapshots;
 mod stage;

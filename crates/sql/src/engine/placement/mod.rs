@@ -153,6 +153,11 @@ impl Peers {
 
     fn follow(&self, heard: &mut Heard, advice: Advice) {
         self.life.set_has_all_work(advice.has_all_work);
+        if let [host, successor, ..] = advice.shares.hosts[..]
+            && successor == self.life.id()
+        {
+            self.cache.stand_by_for(host);
+        }
         self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
         self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);

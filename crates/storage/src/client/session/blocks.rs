@@ -98,6 +98,9 @@ impl Session {
                 other => other.mismatched(),
             });
             let lists: Vec<_> = lists.collect();
+            if lists.iter().all(|list| *list == lists[0] && list.len() == part.len()) {
+                return Ok(part.iter().copied().zip(lists[0].iter().copied()).collect());
+            }
             let version = async |(index, &id): (usize, &BlockId)| match lists[0][index] {
                 version if lists.iter().all(|list| list[index] == version) => Ok((id, version)),
                 _ => self.read_block(id).await.map(|page| (id, page.version)),
