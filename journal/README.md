@@ -92,6 +92,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [A worker that never reached the head of its queue](skip-locked.md)
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [Gathering sessions on one node](gathering.md)
+- [A warm successor](warm-successor.md)
 - [Showing the hottest rows and blocks](hot-spots.md)
 
 ## Processor time
