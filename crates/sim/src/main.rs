@@ -56,7 +56,10 @@ fn main() -> ExitCode {
         eprintln!("{bug} is not one of the planted bugs: {:#?}", marks::planted_bugs());
         return ExitCode::from(2);
     }
-    let needs_sql = !matches!(options.workload, Workload::Usual | Workload::FillingMirrors | Workload::Successors);
+    let needs_sql = !matches!(
+        options.workload,
+        Workload::Usual | Workload::FillingMirrors | Workload::Successors
+    );
     if needs_sql && options.stack == Stack::Blocks {
         eprintln!("that workload needs --stack sql");
         return ExitCode::from(2);
