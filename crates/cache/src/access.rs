@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use baton_host::rare;
-use baton_locks::{Bucket, Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
+use baton_locks::{Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
 use baton_storage::map::OF_THE_LIVES;
@@ -27,8 +27,8 @@ pub(crate) enum Room {
 impl Cache {
     /// A copy that was current at some moment after the call. A node that is busy changing the
     /// block lends one, and keeps its lock.
-    pub async fn read(&self, id: BlockId) -> Result<Block, CacheError> {
-        self.read_as(id, Want::Look).await
+    pub fn read(&self, id: BlockId) -> impl Future<Output = Result<Block, CacheError>> {
+        self.read_as(id, Want::Look)
     }
 
     /// As [`Self::read`], but always takes the shared lock, so that later reads need no message
@@ -44,12 +44,12 @@ impl Cache {
 
     /// The current copy, if that takes no wait.
     pub fn try_read(&self, id: BlockId) -> Option<Block> {
-        self.attempt(id, Want::Look).map(Block)
+        self.try_read_as(id, Want::Look)
     }
 
     /// [`Self::read_hint`], if that takes no wait.
     pub fn try_read_hint(&self, id: BlockId) -> Option<Block> {
-        self.attempt(id, Want::Hint).map(Block)
+        self.try_read_as(id, Want::Hint)
     }
 
     /// Pins the block under the exclusive lock.
@@ -145,14 +145,21 @@ impl Cache {
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {
-        Ok(Block(
-            self.get(id, want, Room::Needed).await?.expect("a reader waits until it has the block"),
-        ))
+        if let Some(block) = self.try_read_as(id, want) {
+            return Ok(block);
+        }
+        let copy = self.wait(id, want, Room::Needed, None).await?;
+        Ok(Block::new(copy.expect("a reader waits until it has the block")))
+    }
+
+    fn try_read_as(&self, id: BlockId, want: Want) -> Option<Block> {
+        let read = || self.attempt(id, want).map(Block::new);
+        self.0.favourites.get((id, want), self.edition(id), read)
     }
 
     fn attempt(&self, id: BlockId, want: Want) -> Option<Copy> {
         for spin in 0..SPINS {
-            match self.latch_block(id, |shard| self.take(&mut shard.bucket, id, want)) {
+            match self.take(id, want) {
                 Err(Miss::Pinned) => (0..8 << (spin / 2)).for_each(|_| std::hint::spin_loop()),
                 result => return result.ok().inspect(|copy| prefetch_ends(copy.page.body())),
             }
@@ -160,10 +167,12 @@ impl Cache {
         None
     }
 
-    fn take(&self, bucket: &mut Bucket, id: BlockId, want: Want) -> Result<Copy, Miss> {
+    fn take(&self, id: BlockId, want: Want) -> Result<Copy, Miss> {
         match want {
-            Want::Write | Want::Resume => bucket.try_pin(id, want, self.0.log.end()),
-            Want::Hint | Want::Look | Want::Share => bucket.try_read(id, want),
+            Want::Write | Want::Resume => {
+                self.latch_block(id, |shard| shard.bucket.try_pin(id, want, self.0.log.end()))
+            }
+            Want::Hint | Want::Look | Want::Share => self.read_under_latch(id, want),
             Want::Lock => Err(Miss::Absent),
         }
     }
@@ -186,12 +195,22 @@ impl Cache {
     ) -> Result<Option<Copy>, CacheError> {
         match self.attempt(id, want) {
             Some(copy) => Ok(Some(copy)),
-            // Boxed so that the futures of every caller stay small.
-            None => Cause::Block.during(Box::pin(self.wait(id, want, room, seniority))).await,
+            None => self.wait(id, want, room, seniority).await,
         }
     }
 
-    async fn wait(
+    /// Boxed so that the futures of every caller stay small.
+    fn wait(
+        &self,
+        id: BlockId,
+        want: Want,
+        room: Room,
+        seniority: Option<Seniority>,
+    ) -> impl Future<Output = Result<Option<Copy>, CacheError>> {
+        Cause::Block.during(Box::pin(self.queue(id, want, room, seniority)))
+    }
+
+    async fn queue(
         &self,
         id: BlockId,
         want: Want,

@@ -1,6 +1,7 @@
 //! Blocks in the hands of their users.
 
 use std::ops::{Deref, Range};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{observe, planted};
@@ -13,9 +14,13 @@ use crate::Cache;
 
 /// An unchanging copy of a block. It pins nothing, but a writer must copy the page while it lives.
 #[derive(Clone, Debug)]
-pub struct Block(pub(crate) Copy);
+pub struct Block(Arc<Copy>);
 
 impl Block {
+    pub(crate) fn new(copy: Copy) -> Self {
+        Self(Arc::new(copy))
+    }
+
     pub fn id(&self) -> BlockId {
         self.0.page.id
     }

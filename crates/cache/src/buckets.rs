@@ -4,27 +4,27 @@
 //! code takes two of these latches, or waits while it holds one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::task::Waker;
 
-use baton_locks::{Bucket, Effect, Roster, Ticket};
+use baton_locks::{Bucket, Copy, Effect, Miss, Roster, Ticket, Want};
 use baton_membership::Channel;
 use baton_model::{BlockId, BlockMap, BucketId, Damage, HashMap, Outage, Page};
 use baton_storage::{Error, Found};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::{Cache, Linger};
 
 pub(crate) struct Buckets {
-    shards: Box<[Mutex<Shard>]>,
+    shards: Box<[Latched]>,
     /// A bucket adopts this before it does anything else, so a view takes effect all at once, while
     /// the workers share the work of adopting it.
     roster: Mutex<Arc<Roster>>,
     view: AtomicU32,
     /// Gets the shards when they are dropped.
-    heir: Option<oneshot::Sender<Box<[Mutex<Shard>]>>>,
+    heir: Option<oneshot::Sender<Box<[Latched]>>>,
 }
 
 impl Drop for Buckets {
@@ -32,6 +32,17 @@ impl Drop for Buckets {
         let _freed_here = self.heir.take().map(|heir| heir.send(std::mem::take(&mut self.shards)));
     }
 }
+
+#[repr(C, align(64))]
+struct Latched {
+    /// How often it has been latched for anything but a read. Only the latch's holder writes it.
+    changes: AtomicU64,
+    shard: Mutex<Shard>,
+}
+
+/// Differs from the moment that anything but a read begins to happen in a bucket.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Edition(u64);
 
 pub(crate) struct Shard {
     pub bucket: Bucket,
@@ -50,6 +61,17 @@ pub(crate) struct Counted {
     pub rebuilding: bool,
 }
 
+type Wakers = SmallVec<[Waker; 4]>;
+
+impl Shard {
+    #[inline]
+    fn count(&self) -> Counted {
+        let bucket = &self.bucket;
+        let (frames, doomed) = (bucket.frames() + self.shadows.len(), bucket.doomed());
+        Counted { frames, doomed, rebuilding: bucket.is_rebuilding() }
+    }
+}
+
 impl Buckets {
     pub(crate) fn new(roster: &Arc<Roster>) -> Self {
         let shard = |id| Shard {
@@ -59,7 +81,8 @@ impl Buckets {
             shadows: BlockMap::default(),
             counted: Counted::default(),
         };
-        let shards = (0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect();
+        let latched = |id| Latched { changes: 0.into(), shard: Mutex::new(shard(id)) };
+        let shards = (0..roster.view.buckets.len()).map(latched).collect();
         // A large cache takes a second to free, by when the process has joined again and its workers are needed.
         let (heir, left) = oneshot::channel::<Box<[_]>>();
         baton_host::spawn(async move {
@@ -85,30 +108,63 @@ impl Buckets {
 
 impl Cache {
     pub(crate) fn latch_block<T>(&self, block: BlockId, act: impl FnOnce(&mut Shard) -> T) -> T {
-        self.latch(block.bucket(self.0.buckets.shards.len()), act)
+        self.latch(self.bucket_of(block), act)
+    }
+
+    #[inline]
+    fn bucket_of(&self, block: BlockId) -> BucketId {
+        block.bucket(self.0.buckets.shards.len())
+    }
+
+    /// That of the block's bucket. A view that it has yet to adopt counts too.
+    #[inline]
+    pub(crate) fn edition(&self, block: BlockId) -> Edition {
+        let Buckets { shards, view, .. } = &self.0.buckets;
+        let changes = shards[usize::from(self.bucket_of(block).0)].changes.load(Ordering::Acquire);
+        Edition(changes + u64::from(view.load(Ordering::Acquire)))
+    }
+
+    pub(crate) fn read_under_latch(&self, block: BlockId, want: Want) -> Result<Copy, Miss> {
+        let latched = &self.0.buckets.shards[usize::from(self.bucket_of(block).0)];
+        self.within(latched, |shard| shard.bucket.try_read(block, want))
     }
 
     pub(crate) fn latch<T>(&self, id: BucketId, act: impl FnOnce(&mut Shard) -> T) -> T {
-        let mut shard = self.0.buckets.shards[usize::from(id.0)].lock();
-        let mut wakers = SmallVec::<[Waker; 4]>::new();
-        let mut carry_out_all = |shard: &mut Shard| {
-            while let Some(effect) = shard.bucket.next_effect() {
-                wakers.extend(self.carry_out(shard, effect));
-            }
-        };
-        if shard.bucket.view().0 < self.0.buckets.view.load(Ordering::Acquire) {
-            // A bucket that has never been latched still holds the report for its first view.
-            carry_out_all(&mut shard);
-            let roster = self.0.buckets.roster.lock().clone();
-            shard.bucket.adopt(roster);
-            carry_out_all(&mut shard);
+        let latched @ Latched { changes, .. } = &self.0.buckets.shards[usize::from(id.0)];
+        self.within(latched, |shard| {
+            changes.store(changes.load(Ordering::Relaxed) + 1, Ordering::Release);
+            act(shard)
+        })
+    }
+
+    #[inline]
+    fn within<T>(&self, latched: &Latched, act: impl FnOnce(&mut Shard) -> T) -> T {
+        let mut shard = latched.shard.lock();
+        while shard.bucket.view().0 < self.0.buckets.view.load(Ordering::Acquire) {
+            self.adopt_roster(shard);
+            shard = latched.shard.lock();
         }
         let result = act(&mut shard);
-        carry_out_all(&mut shard);
-        let bucket = &shard.bucket;
-        let (frames, doomed, rebuilding) =
-            (bucket.frames() + shard.shadows.len(), bucket.doomed(), bucket.is_rebuilding());
-        let now = Counted { frames, doomed, rebuilding };
+        if shard.bucket.has_effects() || shard.count() != shard.counted {
+            self.release(shard, Wakers::new());
+        }
+        result
+    }
+
+    #[cold]
+    fn adopt_roster(&self, mut shard: MutexGuard<'_, Shard>) {
+        // A bucket that has never been latched still holds the report for its first view.
+        let mut wakers = Wakers::new();
+        self.carry_out_all(&mut shard, &mut wakers);
+        let roster = self.0.buckets.roster.lock().clone();
+        shard.bucket.adopt(roster);
+        self.release(shard, wakers);
+    }
+
+    /// Sees to all that follows from what was done under the latch, and releases that.
+    fn release(&self, mut shard: MutexGuard<'_, Shard>, mut wakers: Wakers) {
+        self.carry_out_all(&mut shard, &mut wakers);
+        let now = shard.count();
         if now != shard.counted {
             self.0.occupancy.update(shard.counted, now);
             self.0.recovery.update(shard.counted, now);
@@ -116,7 +172,12 @@ impl Cache {
         }
         drop(shard);
         wakers.into_iter().for_each(Waker::wake);
-        result
+    }
+
+    fn carry_out_all(&self, shard: &mut Shard, wakers: &mut Wakers) {
+        while let Some(effect) = shard.bucket.next_effect() {
+            wakers.extend(self.carry_out(shard, effect));
+        }
     }
 
     fn carry_out(&self, shard: &mut Shard, effect: Effect) -> Option<Waker> {
@@ -191,7 +252,7 @@ impl Cache {
 
     /// Once the life has ended, lets every waiter see that it has.
     pub(crate) fn wake_everyone(&self) {
-        for shard in &self.0.buckets.shards {
+        for Latched { shard, .. } in &self.0.buckets.shards {
             let wakers = std::mem::take(&mut shard.lock().wakers);
             wakers.into_values().for_each(Waker::wake);
         }

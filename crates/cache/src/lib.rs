@@ -12,6 +12,7 @@ mod block;
 mod buckets;
 mod checkpoint;
 mod eviction;
+mod favourites;
 mod full_disk;
 mod heat;
 mod hints;
@@ -40,6 +41,7 @@ pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
 use eviction::Occupancy;
+use favourites::Favourites;
 pub use heat::Heat;
 use log_limit::LogLimit;
 use pacing::Allowance;
@@ -157,6 +159,7 @@ struct Shared {
     allowance: Mutex<Allowance>,
     full_since: Mutex<Option<Instant>>,
     buckets: Buckets,
+    favourites: Favourites,
     occupancy: Occupancy,
     writes: WriteBack,
     recovery: Recovery,
@@ -178,6 +181,7 @@ impl Cache {
             allowance: Mutex::default(),
             full_since: Mutex::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
+            favourites: Favourites::new(occupancy.capacity()),
             writes: WriteBack::new(occupancy.capacity()),
             occupancy,
             recovery: Recovery::new(&config),

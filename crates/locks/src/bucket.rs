@@ -98,6 +98,12 @@ impl Bucket {
         }
     }
 
+    /// If not, [`Self::next_effect`] has nothing to do.
+    #[inline]
+    pub fn has_effects(&self) -> bool {
+        !(self.cx.local.is_empty() && self.cx.effects.is_empty())
+    }
+
     pub fn next_effect(&mut self) -> Option<Effect> {
         while let Some(message) = self.cx.local.pop_front() {
             self.dispatch(self.cx.roster.me, message);

@@ -121,6 +121,26 @@ fn a_linger_that_begins_after_the_request_is_limited_too() {
     }
 }
 
+#[test]
+fn a_block_that_is_read_again_and_again_shows_each_change_at_once() {
+    let shows_all = |bug| {
+        let story = async {
+            let (_cluster, nodes) = lazy_cluster(2).await;
+            let mut shows_all = true;
+            for writer in [0, 1, 1, 0] {
+                let value = add(&nodes[writer], BLOCK).await;
+                for _ in 0..20 {
+                    shows_all &= read(&nodes[0], BLOCK).await == value;
+                }
+            }
+            shows_all
+        };
+        run_with(planting(bug), story).output
+    };
+    assert!(shows_all(None));
+    assert!(!shows_all(Some("a-worker-keeps-an-old-copy")));
+}
+
 fn planting(bug: Option<&str>) -> baton_simhost::Config {
     baton_simhost::Config { planted: bug.map(String::from), ..baton_simhost::Config::new(1) }
 }
