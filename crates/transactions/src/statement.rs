@@ -223,7 +223,7 @@ impl Statement {
         } else if self.0.early.at.get().is_some() {
             return Err(Error::SnapshotTooOld);
         }
-        let snapshot = self.transaction().take_snapshot().await?;
+        let snapshot = Box::pin(self.transaction().take_snapshot()).await?;
         Ok(self.0.snapshot.get_or_init(|| snapshot).0)
     }
 

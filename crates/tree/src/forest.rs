@@ -114,6 +114,12 @@ impl Forest {
         self.find(tree, 0, Target::At(key), async |id| self.cache().read(id).await).await
     }
 
+    /// The same, if the blocks at hand lead straight to it.
+    pub fn try_read(&self, tree: Tree, key: &[u8]) -> Option<Leaf> {
+        let leaf = Node(self.cache().try_read(self.guess_leaf(tree, key)?)?);
+        (leaf.place(tree.id, 0, Target::At(key)) == Place::Here).then_some(leaf)
+    }
+
     /// Pins the leaf that covers `key`.
     pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
         self.write_among(tree, key, None, |_| false, async |_| None).await

@@ -35,6 +35,7 @@ pub const EMPTY_NODE: usize = SLOTS + FENCES * CELL_OVERHEAD;
 
 /// How many steps of a binary search have their keys prefetched together.
 const PREFETCHED_STEPS: u32 = 3;
+const FEWEST_PREFETCHED: usize = 4;
 
 /// The point in the key space that a descent looks for.
 #[derive(Clone, Copy, Debug)]
@@ -82,10 +83,12 @@ impl<B: Deref<Target = [u8]>> Node<B> {
         self.len() == 0
     }
 
+    #[inline]
     pub fn key(&self, index: usize) -> &[u8] {
         self.entry(index).0
     }
 
+    #[inline]
     pub fn value(&self, index: usize) -> &[u8] {
         self.entry(index).1
     }
@@ -99,23 +102,7 @@ impl<B: Deref<Target = [u8]>> Node<B> {
 
     /// The index of `key`, or else the index at which it would be inserted.
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let body = &*self.0;
-        let (mut low, mut high) = (0, self.len());
-        baton_host::prefetch(body, slot_at(FENCES + high));
-        let mut steps = 0;
-        while low < high {
-            if steps % PREFETCHED_STEPS == 0 && high - low > 1 {
-                prefetch_keys(body, low..high);
-            }
-            steps += 1;
-            let middle = (low + high) / 2;
-            match compare(key_in(body, FENCES + middle), key) {
-                Ordering::Less => low = middle + 1,
-                Ordering::Equal => return Ok(middle),
-                Ordering::Greater => high = middle,
-            }
-        }
-        Err(low)
+        search(&self.0, key)
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
@@ -255,18 +242,55 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     }
 }
 
+#[inline]
 pub const fn slot_at(slot: usize) -> usize {
     SLOTS + 2 * slot
+}
+
+fn search(body: &[u8], key: &[u8]) -> Result<usize, usize> {
+    let (slots, _) = body[slot_at(FENCES)..slot_at(get_u16(body, COUNTS))].as_chunks();
+    let (mut low, mut high, sought) = (0, slots.len(), head(key));
+    baton_host::prefetch(slots, usize::MAX);
+    let mut prefetch_at = usize::MAX;
+    while low < high {
+        if high - low <= prefetch_at && high - low >= FEWEST_PREFETCHED {
+            prefetch_at = (high - low) >> PREFETCHED_STEPS;
+            prefetch_keys(body, &slots[low..high]);
+        }
+        let middle = (low + high) / 2;
+        let cell = &body[usize::from(u16::from_le_bytes(slots[middle]))..];
+        let (len, rest) = (get_u16(cell, 0), &cell[CELL_HEADER..]);
+        // The bytes behind a short key are read with it, and masked.
+        let found = match rest.first_chunk() {
+            Some(&bytes) if len < 8 => u64::from_be_bytes(bytes) & !(u64::MAX >> (8 * len)),
+            _ => head(&rest[..len]),
+        };
+        match found.cmp(&sought).then_with(|| compare(&rest[..len], key)) {
+            Ordering::Less => low = middle + 1,
+            Ordering::Equal => return Ok(middle),
+            Ordering::Greater => high = middle,
+        }
+    }
+    Err(low)
+}
+
+/// A key's first eight bytes, with zeros for any that it lacks. Keys whose heads differ are in their order.
+#[inline]
+fn head(key: &[u8]) -> u64 {
+    match key.first_chunk() {
+        Some(&bytes) => u64::from_be_bytes(bytes),
+        None => key.iter().rfold(0, |head, &byte| head >> 8 | u64::from(byte) << 56),
+    }
 }
 
 /// Each step of a search misses the processor's cache, and depends on the step before. So this asks
 /// at once for the keys near to which the next steps can land, and their misses overlap.
 #[inline]
-fn prefetch_keys(body: &[u8], entries: Range<usize>) {
+fn prefetch_keys(body: &[u8], slots: &[[u8; 2]]) {
     let parts = 1 << PREFETCHED_STEPS;
     for part in 1..parts {
-        let index = entries.start + entries.len() * part / parts;
-        baton_host::prefetch(&body[get_u16(body, slot_at(FENCES + index))], 1);
+        let at = u16::from_le_bytes(slots[slots.len() * part / parts]);
+        baton_host::prefetch(&body[usize::from(at)], 1);
     }
 }
 

@@ -313,7 +313,9 @@ impl Transaction {
                 Ok(Ok(Admission { version: cell.version, jumps: false }))
             };
             let Some(stored) = leaf.get(&key) else { return remember(SettledCell::default()) };
-            if let Some(Settled { value, at, .. }) = reader.pick_settled(stored) {
+            if Settled::of(stored).is_some()
+                && let Some(Settled { value, at, .. }) = reader.pick_settled(stored)
+            {
                 let version = SchemaVersion::decode(&stored[value])?;
                 return remember(SettledCell { version, committed: at });
             }

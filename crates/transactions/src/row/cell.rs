@@ -211,6 +211,17 @@ impl Settled {
         let end = cell.len() - input.0.len();
         Some(Self { kind, at, value: end - len..end })
     }
+
+    /// The same for a reader, to whom locks mean nothing. A foreign key's check leaves one behind in its row.
+    #[inline]
+    pub fn below_lockers(cell: &[u8], commit: Option<(Xid, Timestamp)>) -> Option<Self> {
+        let mut input = Input(cell);
+        while input.0.first()? & SPILL == LOCKER {
+            input.byte().and(input.fixed()).and(input.number())?;
+        }
+        let (row, start) = (Self::knowing(input.0, commit)?, cell.len() - input.0.len());
+        Some(Self { value: start + row.value.start..start + row.value.end, ..row })
+    }
 }
 
 /// The author of a cell's newest version, if that is an intent and the cell has no lockers.

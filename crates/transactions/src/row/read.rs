@@ -134,7 +134,7 @@ impl Reader {
     pub async fn study(&mut self, leaf: &Leaf, entries: Range<usize>) -> Result<()> {
         let mut unknown = false;
         for stored in entries.map(|index| leaf.value(index)) {
-            if Settled::knowing(stored, self.last_commit).is_none() {
+            if Settled::below_lockers(stored, self.last_commit).is_none() {
                 for xid in Cell::parse(stored)?.authors() {
                     unknown |= self.look(xid) == Standing::Unknown;
                 }
@@ -152,9 +152,14 @@ impl Reader {
         self.transaction.check_running()?;
         self.transaction.connection().note_data();
         self.transaction.check_mark(tree, leaf.pruned(), self.viewpoint.as_of)?;
-        if !self.is_latest() {
+        let is_settled = |at| Settled::below_lockers(leaf.value(at), None).is_some();
+        if !self.is_latest() || entries.clone().all(is_settled) {
             return Ok(true);
         }
+        Box::pin(self.accept_latest(leaf, entries)).await
+    }
+
+    async fn accept_latest(&mut self, leaf: &Leaf, entries: Range<usize>) -> Result<bool> {
         // Answers from several moments could add up to a balance that the row never had.
         let has_additions = |stored| {
             Settled::of(stored).is_none()
@@ -202,18 +207,21 @@ impl Reader {
         self.knowledge.trim();
     }
 
+    async fn fetch_leaf(&mut self, tree: Tree, key: &[u8]) -> Result<Leaf> {
+        let mut reading = pin!(self.transaction.node().forest().read(tree, key));
+        if let Some(leaf) = reading.as_mut().now_or_never() {
+            return Ok(leaf?);
+        }
+        self.has_waited = true;
+        Ok(self.transaction.connection().interruptible(reading).await??)
+    }
+
     /// The leaf that covers `key`, ready to be picked from.
     pub async fn leaf_for(&mut self, tree: Tree, key: &[u8]) -> Result<Leaf> {
         loop {
-            let transaction = self.transaction.clone();
-            let forest = transaction.node().forest();
-            let mut reading = pin!(forest.read(tree, key));
-            let leaf = match reading.as_mut().now_or_never() {
-                Some(leaf) => leaf?,
-                None => {
-                    self.has_waited = true;
-                    self.transaction.connection().interruptible(reading).await??
-                }
+            let leaf = match self.transaction.node().forest().try_read(tree, key) {
+                Some(leaf) => leaf,
+                None => Box::pin(self.fetch_leaf(tree, key)).await?,
             };
             let entries = match self.viewpoint.as_of {
                 LATEST => leaf.search(key).map_or(0..0, |index| index..index + 1),
@@ -227,6 +235,13 @@ impl Reader {
 
     pub async fn row_in(&mut self, tree: Tree, leaf: &Leaf, key: &[u8]) -> Result<Option<Row>> {
         let Some(stored) = leaf.get(key) else { return Ok(None) };
+        let Some(Settled { kind, at, value }) = self.pick_settled(stored) else {
+            return Box::pin(self.assemble(tree, key, stored)).await;
+        };
+        Ok(kind.is_live().then(|| Row { value: stored[value].to_vec(), committed: Some(at) }))
+    }
+
+    async fn assemble(&mut self, tree: Tree, key: &[u8], stored: &[u8]) -> Result<Option<Row>> {
         match self.pick(tree, key, stored).await? {
             Some(picked) if picked.kind.is_live() => {
                 let committed = picked.at;
@@ -240,7 +255,7 @@ impl Reader {
     /// The common case of [`Self::pick`]: the newest version is stamped, and old enough.
     #[inline(always)]
     pub fn pick_settled(&mut self, stored: &[u8]) -> Option<Settled> {
-        let settled = Settled::knowing(stored, self.last_commit);
+        let settled = Settled::below_lockers(stored, self.last_commit);
         let settled = settled.filter(|settled| settled.at <= self.viewpoint.as_of)?;
         self.depend_on(Dependency { at: settled.at, ..Dependency::default() });
         if !settled.kind.is_live() {

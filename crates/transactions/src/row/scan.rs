@@ -117,7 +117,7 @@ impl Scan {
                 Some(row) if row.kind.is_live() => break (index, Some(row.value), Some(row.at)),
                 Some(_) => {}
                 None => {
-                    if let Some(committed) = self.assemble(index).await? {
+                    if let Some(committed) = Box::pin(self.assemble(index)).await? {
                         break (index, None, committed);
                     }
                 }

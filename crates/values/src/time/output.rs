@@ -1,7 +1,6 @@
 //! Prints dates and times in ISO style, and intervals in the session's.
 
 use super::calendar::{self, Date};
-use super::zone::format_offset;
 use super::{HOUR, Interval, MINUTE, SECOND, TimeZone, timestamp};
 
 /// How a timestamp is laid out.
@@ -22,6 +21,9 @@ pub enum IntervalStyle {
 }
 
 fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
+    if width == 2 && value < 100 {
+        return out.extend_from_slice(&[b'0' + (value / 10) as u8, b'0' + (value % 10) as u8]);
+    }
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(value);
     out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
@@ -73,6 +75,19 @@ fn write_fraction(micros: i64, out: &mut Vec<u8>) {
     }
 }
 
+/// Writes an offset as `+hh`, with minutes and seconds where they are not zero.
+pub(super) fn write_offset(offset: i32, with_minutes: bool, out: &mut Vec<u8>) {
+    let size = u64::from(offset.unsigned_abs());
+    out.push(if offset < 0 { b'-' } else { b'+' });
+    write_padded(size / 3600, 2, out);
+    for (part, is_shown) in [(size / 60, size % 3600 != 0 || with_minutes), (size, size % 60 != 0)] {
+        if is_shown {
+            out.push(b':');
+            write_padded(part % 60, 2, out);
+        }
+    }
+}
+
 /// A `timestamptz` comes with the zone to show it in.
 pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, style: Style, out: &mut Vec<u8>) {
     if !timestamp::is_finite(micros) {
@@ -84,7 +99,7 @@ pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, style: Style, out: 
         out.push(if style == Style::Json { b'T' } else { b' ' });
         write_time(time, out);
         if let Some(offset) = offset {
-            out.extend(format_offset(offset, style == Style::Json).as_bytes());
+            write_offset(offset, style == Style::Json, out);
         }
     });
 }

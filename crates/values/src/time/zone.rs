@@ -60,17 +60,10 @@ fn parse_offset(text: &str) -> Option<i32> {
     parts.next().is_none().then_some(if text.starts_with('-') { -seconds } else { seconds })
 }
 
-/// Writes an offset as `+hh`, with minutes and seconds where they are not zero.
 pub fn format_offset(offset: i32, with_minutes: bool) -> String {
-    let (sign, size) = (if offset < 0 { '-' } else { '+' }, offset.abs());
-    let mut text = format!("{sign}{:02}", size / 3600);
-    if size % 3600 != 0 || with_minutes {
-        text += &format!(":{:02}", size / 60 % 60);
-    }
-    if size % 60 != 0 {
-        text += &format!(":{:02}", size % 60);
-    }
-    text
+    let mut text = Vec::new();
+    super::output::write_offset(offset, with_minutes, &mut text);
+    String::from_utf8(text).expect("it is ASCII")
 }
 
 /// The same moment in a year that the zone database covers.
