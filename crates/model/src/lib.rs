@@ -3,6 +3,7 @@
 pub mod heap;
 mod ids;
 mod level;
+mod likeness;
 mod maps;
 mod page;
 pub mod rehearsal;
@@ -15,6 +16,7 @@ pub use ids::{
     BlockId, BucketId, Level, LifeId, Lsn, NodeId, Slot, Timestamp, Version, ViewNumber,
 };
 pub use level::{Levels, NotFinalized, WrongLevel};
+pub use likeness::{common_prefix, common_suffix};
 pub use maps::{BlockMap, HashMap, HashSet};
 pub use page::{BLOCK_HEADER, DamagedBlock, Page, checksum};
 pub use view::{Assignment, MAX_MEMBERS, Member, View};

@@ -1,15 +1,14 @@
 //! Changing one pinned node. Every byte written goes to the log, while a move costs a few bytes
 //! whatever its length, so data that the block already has is moved and never written again.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use baton_cache::BlockMut;
-use baton_model::{BlockId, Page, Timestamp, Version};
+use baton_model::{BlockId, Page, Timestamp, Version, common_prefix, common_suffix};
 use smallvec::{SmallVec, smallvec};
 
 use crate::TreeId;
-use crate::layout::{Kind, get_u16, link_bytes, u16_bytes};
+use crate::layout::{Kind, link_bytes, u16_bytes};
 use crate::node::{
     CELL_HEADER, COUNTS, FENCES, HIGH_SLOT, LEVEL, Node, PRUNED, RESHAPED, RIGHT, SLOTS, TREE,
     slot_at,
@@ -124,8 +123,8 @@ impl Node<BlockMut> {
         let (key, old) = self.entry(index);
         let (key_len, old_len) = (key.len(), old.len());
         // A row's new value tends to be its old one with a version added at one end.
-        let head = common(old.iter(), value.iter());
-        let tail = common(old[head..].iter().rev(), value[head..].iter().rev());
+        let head = common_prefix(old, value);
+        let tail = common_suffix(&old[head..], &value[head..]);
         let tail = if tail >= WORTH_A_MOVE { tail } else { 0 };
         let len = CELL_HEADER + key_len + value.len();
         let kept = CELL_HEADER + key_len + head;
@@ -195,12 +194,9 @@ impl Node<BlockMut> {
     fn compact(&mut self, hole: Option<(usize, usize)>) {
         let slots = self.slots();
         let mut array = self.0[SLOTS..slot_at(slots)].to_vec();
-        let mut order: Vec<usize> = (0..slots).collect();
-        order.sort_unstable_by_key(|&slot| Reverse(get_u16(&array, 2 * slot)));
-
         let mut heap = self.0.len();
-        let mut moves: Vec<(Range<usize>, usize)> = Vec::new();
-        for slot in order {
+        let mut moves: Vec<(Range<usize>, usize)> = Vec::with_capacity(16);
+        for slot in highest_first(&self.0[SLOTS..slot_at(slots)], heap) {
             let cell = self.cell(slot);
             heap -= cell.len();
             array[2 * slot..][..2].copy_from_slice(&u16_bytes(heap));
@@ -228,6 +224,24 @@ impl Node<BlockMut> {
             self.0.copy_within(from, to);
         }
     }
+}
+
+/// The slots in the order of their cells. No two cells begin within a header's length, so it takes no comparisons.
+fn highest_first(array: &[u8], size: usize) -> impl Iterator<Item = usize> + use<> {
+    let places = size / CELL_HEADER + 1;
+    let (mut slot_of, mut taken) = (vec![0_u16; places], vec![0_u64; places.div_ceil(64)]);
+    for (slot, &offset) in (0..).zip(array.as_chunks().0) {
+        let place = usize::from(u16::from_le_bytes(offset)) / CELL_HEADER;
+        slot_of[place] = slot;
+        taken[place / 64] |= 1 << (place % 64);
+    }
+    std::iter::from_fn(move || {
+        while taken.pop_if(|word| *word == 0).is_some() {}
+        let (first, word) = (64 * taken.len().checked_sub(1)?, taken.last_mut()?);
+        let bit = word.ilog2();
+        *word ^= 1 << bit;
+        Some(usize::from(slot_of[first + bit as usize]))
+    })
 }
 
 /// How many cells the entries make, and their total length.
@@ -259,11 +273,6 @@ fn put_cells<'e>(
     }
     block.put(slot_at(first_slot), slots);
     block.put(heap, cells);
-}
-
-/// The length of the longest common prefix.
-pub fn common<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
-    a.zip(b).take_while(|(a, b)| a == b).count()
 }
 
 fn cell_header(key_len: usize, value_len: usize) -> [u8; CELL_HEADER] {

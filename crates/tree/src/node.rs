@@ -237,8 +237,9 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     /// Where a slot's cell lies.
     #[inline]
     pub(crate) fn cell(&self, slot: usize) -> Range<usize> {
-        let at = get_u16(&self.0, slot_at(slot));
-        at..at + CELL_HEADER + get_u16(&self.0, at) + get_u16(&self.0, at + 2)
+        let body = &*self.0;
+        let at = get_u16(body, slot_at(slot));
+        at..at + CELL_HEADER + get_u16(body, at) + get_u16(body, at + 2)
     }
 }
 

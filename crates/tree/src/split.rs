@@ -11,7 +11,7 @@ use baton_cache::{BlockMut, Linger};
 use baton_model::{BlockId, Timestamp};
 use futures::FutureExt;
 
-use crate::edit::{Frame, common};
+use crate::edit::Frame;
 use crate::gather::is_astray;
 use crate::node::{CELL_OVERHEAD, FENCES, Node, Place, Target};
 use crate::{Forest, Need, Result, Tree};
@@ -331,5 +331,5 @@ fn cut_in_half<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> (usize, &'k [u8])
 
 /// The shortest prefix of `right` that is above `left`.
 pub fn shortest_fence<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
-    &right[..=common(left.iter(), right.iter())]
+    &right[..=baton_model::common_prefix(left, right)]
 }

@@ -203,6 +203,7 @@ impl Value {
             (Float(a), Float(b)) => float_order(*a).cmp(&float_order(*b)),
             (Numeric(a), Numeric(b)) => a.cmp(b),
             (Text(a), Text(b)) => a.cmp(b),
+            (Bpchar(a), Bpchar(b)) if a == b => Ordering::Equal,
             (Bpchar(a), Bpchar(b)) => unpadded(a).cmp(unpadded(b)),
             (Bytea(a), Bytea(b)) => a.cmp(b),
             (Uuid(a), Uuid(b)) => a.cmp(b),

@@ -11,7 +11,6 @@ use std::hash::BuildHasher;
 use baton_model::{BlockId, HashSet};
 use baton_tree::{Bounds, Tree};
 
-use crate::row::cell::shared;
 
 /// No block has an address with this bit.
 const FENCE: u64 = 1 << 63;
@@ -25,7 +24,7 @@ pub fn edge(tree: Tree) -> BlockId {
 pub fn of(tree: Tree, key: &[u8], Bounds { low, high, .. }: Bounds<'_>) -> BlockId {
     let Some(high) = high else { return edge(tree) };
     // The fence that a run has left behind is one of its own keys, and so is more like the next.
-    let likeness = |fence: &[u8]| shared(fence.iter(), key.iter());
+    let likeness = |fence: &[u8]| baton_model::common_prefix(fence, key);
     by_fence(tree, if likeness(low) < likeness(high) { low } else { high })
 }
 

@@ -20,7 +20,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use baton_model::{BlockId, Timestamp};
+use baton_model::{BlockId, Timestamp, common_prefix, common_suffix};
 use baton_tree::OverflowId;
 use smallvec::SmallVec;
 
@@ -402,8 +402,8 @@ impl<'a> Cell<'a> {
         }
         let Body::Whole(value) = &self.versions[index].body else { return };
         let Body::Whole(above) = self.full_body(index - 1) else { return };
-        let prefix = shared(above.iter(), value.iter());
-        let suffix = shared(above[prefix..].iter().rev(), value[prefix..].iter().rev());
+        let prefix = common_prefix(&above, value);
+        let suffix = common_suffix(&above[prefix..], &value[prefix..]);
         if prefix + suffix > 4 {
             let changed = prefix..value.len() - suffix;
             let middle = match value {
@@ -533,10 +533,6 @@ impl Version<'_> {
             Body::Overflow(id) => out.extend_from_slice(&id.to_bytes()),
         }
     }
-}
-
-pub fn shared<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
-    a.zip(b).take_while(|(a, b)| a == b).count()
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use memchr::memmem;
 
 use crate::database::NodeState;
 use crate::row::addition::excerpt;
-use crate::row::cell::{Body, shared};
+use crate::row::cell::Body;
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::{Error, Result, Transaction};
 
@@ -157,7 +157,7 @@ fn matches(old: &[u8], new: &[u8]) -> Vec<(Range<usize>, usize)> {
             Some((at, likely.into_iter().flatten().find(is_there).or_else(search)?))
         };
         let Some((at, from)) = skips.find_map(locate) else { break };
-        let before = shared(new[new_at..at].iter().rev(), old[..from].iter().rev());
+        let before = baton_model::common_suffix(&new[new_at..at], &old[..from]);
         let after = common_prefix(&new[at..], &old[from..]);
         found.push((at - before..at + after, from - before));
         (new_at, old_at) = (at + after, from + after);
@@ -168,7 +168,7 @@ fn matches(old: &[u8], new: &[u8]) -> Vec<(Range<usize>, usize)> {
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
     let equal = a.chunks(256).zip(b.chunks(256)).take_while(|(a, b)| a == b);
     let coarse = equal.map(|(a, _)| a.len()).sum();
-    coarse + shared(a[coarse..].iter(), b[coarse..].iter())
+    coarse + baton_model::common_prefix(&a[coarse..], &b[coarse..])
 }
 
 /// Spells `new` with as much as it can of the stored parts of `base`, whose value is `old`.

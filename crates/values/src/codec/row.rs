@@ -139,7 +139,14 @@ fn read_small_numeric(payload: &[u8]) -> Option<Numeric> {
 
 #[inline]
 fn read_text(payload: &[u8]) -> Option<Text> {
-    std::str::from_utf8(payload).ok().map(Text::from)
+    let text = std::str::from_utf8(payload).ok()?;
+    if text.len() <= Text::INLINE_LIMIT {
+        return Some(text.into());
+    }
+    // A conversion would copy it byte by byte.
+    let mut long = Text::with_capacity(text.len());
+    long.push_str(text);
+    Some(long)
 }
 
 impl<'a> Fields<'a> {
