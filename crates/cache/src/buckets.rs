@@ -42,7 +42,7 @@ struct Latched {
 
 /// Differs from the moment that anything but a read begins to happen in a bucket.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Edition(u64);
+pub struct Edition(u64);
 
 pub(crate) struct Shard {
     pub bucket: Bucket,
@@ -116,9 +116,10 @@ impl Cache {
         block.bucket(self.0.buckets.shards.len())
     }
 
-    /// That of the block's bucket. A view that it has yet to adopt counts too.
+    /// That of the block's bucket, where a view that it has yet to adopt counts too. While it stays as it was
+    /// before a read, another read would give the same copy.
     #[inline]
-    pub(crate) fn edition(&self, block: BlockId) -> Edition {
+    pub fn edition(&self, block: BlockId) -> Edition {
         let Buckets { shards, view, .. } = &self.0.buckets;
         let changes = shards[usize::from(self.bucket_of(block).0)].changes.load(Ordering::Acquire);
         Edition(changes + u64::from(view.load(Ordering::Acquire)))

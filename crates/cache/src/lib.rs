@@ -39,6 +39,7 @@ use baton_model::{
 pub use baton_storage::map::SYSTEM_AREA;
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
+pub use buckets::Edition;
 use checkpoint::LogStart;
 use eviction::Occupancy;
 use favourites::Favourites;

@@ -159,13 +159,17 @@ impl Access {
     /// Like [`Access::refresh`], but free if the statement has done either since its last new lock.
     pub(crate) async fn refresh_once(&self) -> Result<()> {
         let version = self.lock(DIRECTORY_LOCK, TableLock::AccessShare, Wait::Block).await?;
-        if self.directory.borrow().0 == Some(version) {
-            return Ok(());
+        if self.directory.borrow().0 != Some(version) {
+            Box::pin(self.load_directory(version)).await?;
         }
+        Ok(())
+    }
+
+    async fn load_directory(&self, version: SchemaVersion) -> Result<()> {
         let mut directory = match self.cached(|cache| cache.directory.clone()) {
             Some((cached, directory)) if cached == version => directory,
             older => {
-                let read = Box::pin(self.store().directory()).await?;
+                let read = self.store().directory().await?;
                 // A change in another database leaves this one's plans as they are.
                 let same = older.map(|(_, older)| older).filter(|older| **older == read);
                 let directory = same.unwrap_or_else(|| Arc::new(read));

@@ -250,7 +250,9 @@ impl Access {
         // A schema may have been renamed during a wait for one of those locks.
         self.refresh_once().await?;
         Ok(has_same_directory()
-            && self.are_absent(absent).await?
-            && (only_for.is_some() || !self.had_any_name(passed_over, snapshot).await?))
+            && (absent.is_empty() || self.are_absent(absent).await?)
+            && (only_for.is_some()
+                || passed_over.is_empty()
+                || !self.had_any_name(passed_over, snapshot).await?))
     }
 }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use baton_cache::{Block, Cache};
+use baton_cache::{Block, Cache, Edition};
 use baton_model::{BlockId, HashMap, Timestamp, Version};
 use parking_lot::Mutex;
 
@@ -31,6 +31,8 @@ pub struct SettledCell {
 struct Entry {
     table: u64,
     leaf: (BlockId, Version),
+    /// While this lasts, the leaf is known to be here and at that version.
+    checked_in: Option<Edition>,
     cell: SettledCell,
 }
 
@@ -39,10 +41,14 @@ struct Entry {
 pub struct TableCells(Vec<Entry>);
 
 impl TableCells {
-    pub fn get(&self, table: u64, cache: &Cache) -> Option<SettledCell> {
-        let &Entry { leaf: (id, version), cell, .. } =
-            self.0.iter().find(|it| it.table == table)?;
-        (cache.try_read(id)?.version() == version).then_some(cell)
+    pub fn get(&mut self, table: u64, cache: &Cache) -> Option<SettledCell> {
+        let entry = self.0.iter_mut().find(|it| it.table == table)?;
+        let (id, version) = entry.leaf;
+        let edition = Some(cache.edition(id));
+        if entry.checked_in != edition {
+            entry.checked_in = edition.filter(|_| cache.try_read(id).is_some_and(|it| it.version() == version));
+        }
+        entry.checked_in.and(Some(entry.cell))
     }
 
     pub fn insert(&mut self, table: u64, leaf: &Block, cell: SettledCell) {
@@ -50,7 +56,7 @@ impl TableCells {
         if self.0.len() == MAX_KEPT {
             self.0.remove(0);
         }
-        self.0.push(Entry { table, leaf: (leaf.id(), leaf.version()), cell });
+        self.0.push(Entry { table, leaf: (leaf.id(), leaf.version()), checked_in: None, cell });
     }
 }
 

@@ -155,14 +155,45 @@ impl Transaction {
         lock: TableLock,
         wait: Wait,
     ) -> Result<SchemaVersion> {
+        match self.lock_table_at_once(table, lock)? {
+            Some(version) => Ok(version),
+            None => Box::pin(self.lock_by_cell(table, lock, wait)).await,
+        }
+    }
+
+    /// [`Self::lock_table`], if the lock is weak and the table's cell is still as the connection last found it,
+    /// with no lockers. A strong locker looks at the uses after it has written the cell, and so can't come between.
+    fn lock_table_at_once(&self, table: u64, lock: TableLock) -> Result<Option<SchemaVersion>> {
         self.check_running()?;
+        let (mode, connection) = (Mode::from(lock), self.connection());
+        let uses = &mut *connection.0.session.tables.lock();
+        let held = uses.iter().rposition(|used| (used.table, used.mode) == (table, mode));
+        if let Some(version) = held.and_then(|at| uses[at].version) {
+            return Ok(Some(version));
+        }
+        let cell = connection.0.table_cells.borrow_mut().get(table, &self.node().cache);
+        let Some(cell) = cell.filter(|_| lock <= TableLock::RowExclusive) else { return Ok(None) };
+        connection.note_data();
+        connection.depend_on(Dependency { at: cell.committed, ..Dependency::default() });
+        let at = held.unwrap_or_else(|| {
+            uses.iter_mut().for_each(|used| used.version = None);
+            uses.push(self.new_use(table, mode));
+            uses.len() - 1
+        });
+        uses[at].version = Some(cell.version);
+        Ok(Some(cell.version))
+    }
+
+    fn new_use(&self, table: u64, mode: Mode) -> TableUse {
+        let (serial, transaction) = (self.connection().next_serial(), self.0.serial);
+        TableUse { table, mode, serial, transaction, version: None, has_jumped: false }
+    }
+
+    async fn lock_by_cell(&self, table: u64, lock: TableLock, wait: Wait) -> Result<SchemaVersion> {
         let (mode, connection) = (Mode::from(lock), self.connection());
         // A strong lock that conflicts with a weak one of ours is still waiting for us.
         let (mut precedence, mut is_held) = (Precedence::default(), false);
         for used in connection.0.session.tables.lock().iter().filter(|used| used.table == table) {
-            if let Some(version) = used.version.filter(|_| used.mode == mode) {
-                return Ok(version);
-            }
             precedence.over_holders = precedence.over_holders.union(used.mode.rivals());
             if !used.has_jumped {
                 precedence.over_waiters = precedence.over_waiters.union(used.mode.rivals());
@@ -179,19 +210,13 @@ impl Transaction {
         let (mut awaited, mut since, mut first_rival) = (Awaited::default(), None, None);
         let mut turn = None;
         loop {
-            let serial = connection.next_serial();
-            let tentative = Tentative(self, serial);
-            let (transaction, version) = (self.0.serial, None);
-            let used = TableUse { table, mode, serial, transaction, version, has_jumped: false };
+            let used = self.new_use(table, mode);
+            let tentative = Tentative(self, used.serial);
             if !is_held {
                 connection.0.session.tables.lock().push(used);
             }
             let rivals = |held| mode.conflicts_with(held) && !precedence.over_holders.has(held);
-            let read = match self.recall_table_cell(table)? {
-                Some(version) => Ok(Admission { version, jumps: false }),
-                None => Box::pin(self.read_table_cell(table, rivals)).await?,
-            };
-            let rival = match read {
+            let rival = match Box::pin(self.read_table_cell(table, rivals)).await? {
                 Err(rival) => rival,
                 Ok(Admission { version, jumps }) => {
                     if !is_held {
@@ -279,18 +304,6 @@ impl Transaction {
                 Either::Right((holder, _)) => known = holder?,
             }
         }
-    }
-
-    /// The table's version, if its cell is still as the connection last found it, with no lockers.
-    fn recall_table_cell(&self, table: u64) -> Result<Option<SchemaVersion>> {
-        let connection = self.connection();
-        let Some(cell) = connection.0.table_cells.borrow().get(table, &self.node().cache) else {
-            return Ok(None);
-        };
-        self.check_running()?;
-        connection.note_data();
-        connection.depend_on(Dependency { at: cell.committed, ..Dependency::default() });
-        Ok(Some(cell.version))
     }
 
     /// The table's version, or else another transaction that holds it in a mode that `is_rival`.
