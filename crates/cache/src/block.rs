@@ -112,7 +112,8 @@ impl BlockMut {
 
     pub fn linger_on(&self, terms: Terms) -> Linger {
         let id = self.id();
-        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id, terms));
+        let stay = (terms.stops_eviction || self.cache.has_rivals())
+            .then(|| self.cache.latch_block(id, |shard| shard.bucket.linger(id, terms)));
         Linger { cache: self.cache.clone(), id, stay }
     }
 
@@ -177,7 +178,8 @@ impl Drop for BlockMut {
 pub struct Linger {
     cache: Cache,
     id: BlockId,
-    stay: Stay,
+    /// A lone member has nobody to keep it from.
+    stay: Option<Stay>,
 }
 
 impl Linger {
@@ -196,12 +198,15 @@ impl Linger {
 
     /// Gives it new terms and a new time limit, unless the block has left.
     pub fn renew(&self, terms: Terms) {
-        self.cache.latch_block(self.id, |shard| shard.bucket.renew_stay(self.id, self.stay, terms));
+        if let Some(stay) = self.stay {
+            self.cache.latch_block(self.id, |shard| shard.bucket.renew_stay(self.id, stay, terms));
+        }
     }
 
     /// Whether another node is waiting for the block.
     pub fn is_wanted(&self) -> bool {
-        self.cache.latch_block(self.id, |shard| shard.bucket.is_wanted(self.id))
+        self.stay.is_some()
+            && self.cache.latch_block(self.id, |shard| shard.bucket.is_wanted(self.id))
     }
 
     /// Pins the block if it is still here, waiting only for another thread's pin.
@@ -212,6 +217,8 @@ impl Linger {
 
 impl Drop for Linger {
     fn drop(&mut self) {
-        self.cache.latch_block(self.id, |shard| shard.bucket.stop_lingering(self.id, self.stay));
+        if let Some(stay) = self.stay {
+            self.cache.latch_block(self.id, |shard| shard.bucket.stop_lingering(self.id, stay));
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! code takes two of these latches, or waits while it holds one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::task::Waker;
 
 use baton_locks::{Bucket, Copy, Effect, Miss, Roster, Ticket, Want};
@@ -23,6 +23,8 @@ pub(crate) struct Buckets {
     /// the workers share the work of adopting it.
     roster: Mutex<Arc<Roster>>,
     view: AtomicU32,
+    /// That view has other members.
+    has_rivals: AtomicBool,
     /// Gets the shards when they are dropped.
     heir: Option<oneshot::Sender<Box<[Latched]>>>,
 }
@@ -92,11 +94,13 @@ impl Buckets {
             }
         });
         let view = roster.view.number.0.into();
-        Self { shards, roster: Mutex::new(roster.clone()), view, heir: Some(heir) }
+        let has_rivals = (roster.view.members.len() > 1).into();
+        Self { shards, roster: Mutex::new(roster.clone()), view, has_rivals, heir: Some(heir) }
     }
 
     pub(crate) fn publish(&self, roster: Roster) {
         let number = roster.view.number;
+        self.has_rivals.store(roster.view.members.len() > 1, Ordering::Relaxed);
         *self.roster.lock() = Arc::new(roster);
         self.view.store(number.0, Ordering::Release);
     }
@@ -107,6 +111,10 @@ impl Buckets {
 }
 
 impl Cache {
+    pub(crate) fn has_rivals(&self) -> bool {
+        self.0.buckets.has_rivals.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn latch_block<T>(&self, block: BlockId, act: impl FnOnce(&mut Shard) -> T) -> T {
         self.latch(self.bucket_of(block), act)
     }
