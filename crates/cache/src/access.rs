@@ -91,6 +91,12 @@ impl Cache {
         self.attempt(id, Want::Resume).map(|copy| BlockMut::new(self, copy))
     }
 
+    /// [`Self::write`], if that takes no wait.
+    pub fn write_at_once(&self, id: BlockId) -> Option<BlockMut> {
+        (self.0.log.overdue().is_none() && !self.is_log_at_its_bound()).then_some(())?;
+        self.attempt(id, Want::Write).map(|copy| BlockMut::new(self, copy))
+    }
+
     /// As [`Self::try_write`], but it waits for another thread's pin.
     pub async fn resume(&self, id: BlockId) -> Option<BlockMut> {
         let copy = self.get(id, Want::Resume, Room::Reserved).await.ok()??;

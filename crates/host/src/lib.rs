@@ -17,6 +17,7 @@ mod prefetch;
 mod random;
 mod task;
 mod time;
+mod unless;
 mod until;
 
 pub use bugs::{Bug, abort_on_panic, computing, contain, is_computing, is_crashing, not_computing};
@@ -37,6 +38,7 @@ pub use time::{
     Instant, Sleep, TimedOut, now, processor_time, sleep, sleep_until, timeout, timeout_at,
     wall_clock,
 };
+pub use unless::unless;
 pub use until::{until, until_true};
 
 #[doc(hidden)]

@@ -1,10 +1,10 @@
 //! Clocks and timers. On the operating system, timers fire on whole milliseconds, never early.
 
-use std::future::{Future, IntoFuture, poll_fn};
 use std::ops::{Add, AddAssign, Sub};
-use std::pin::{Pin, pin};
-use std::task::Poll;
+use std::pin::Pin;
 use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
 
 use crate::platform::with;
 
@@ -106,18 +106,9 @@ pub fn timeout<F: IntoFuture>(
 
 /// Drops `future` at `deadline`. A future that is ready wins, and one that is ready at once sets
 /// no timer.
-pub async fn timeout_at<F: IntoFuture>(
+pub fn timeout_at<F: IntoFuture>(
     deadline: Instant,
     future: F,
-) -> Result<F::Output, TimedOut> {
-    let mut future = pin!(future.into_future());
-    let mut timer = None;
-    poll_fn(|cx| {
-        if let Poll::Ready(output) = future.as_mut().poll(cx) {
-            return Poll::Ready(Ok(output));
-        }
-        let timer = timer.get_or_insert_with(|| sleep_until(deadline));
-        timer.as_mut().poll(cx).map(|()| Err(TimedOut))
-    })
-    .await
+) -> impl Future<Output = Result<F::Output, TimedOut>> {
+    crate::unless(future.into_future(), move || sleep_until(deadline).map(|()| TimedOut))
 }

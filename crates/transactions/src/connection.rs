@@ -251,24 +251,24 @@ impl Connection {
     }
 
     /// Runs `wait` until it ends or [`Self::check`] would fail.
-    pub async fn interruptible<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        let mut wait = pin!(wait);
+    pub fn interruptible<W: Future>(&self, wait: W) -> impl Future<Output = Result<W::Output>> {
+        baton_host::unless(wait, || self.interruption())
+    }
+
+    async fn interruption(&self) -> Error {
         let mut interrupted = pin!(self.0.session.interrupted.notified());
         let mut timer = None;
         poll_fn(|cx| {
-            if let Poll::Ready(output) = wait.as_mut().poll(cx) {
-                return Poll::Ready(Ok(output));
-            }
             while interrupted.as_mut().poll(cx).is_ready() {
                 interrupted.set(self.0.session.interrupted.notified());
             }
             if let Some(deadline) = self.0.deadline.get() {
                 let timer = timer.get_or_insert_with(|| baton_host::sleep_until(deadline));
                 if timer.as_mut().poll(cx).is_ready() {
-                    return Poll::Ready(Err(Error::StatementTimeout));
+                    return Poll::Ready(Error::StatementTimeout);
                 }
             }
-            self.check().map_or_else(|error| Poll::Ready(Err(error)), |()| Poll::Pending)
+            self.check().map_or_else(Poll::Ready, |()| Poll::Pending)
         })
         .await
     }

@@ -152,13 +152,19 @@ impl Connection {
     ) -> Result<BlockId> {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
-        let now = self.node().cache.seniority_now();
-        // A seal is left to the write, which may be its loader's. A pipeline's write must not have to wait.
-        let keeps_seal = !self.0.leaves.borrow().is_dashing();
-        let mut pinning = pin!(self.pin_leaf(tree, key, known, blocks_others, now, |_| keeps_seal));
-        let (leaf, was_away) = match pinning.as_mut().now_or_never() {
-            Some(leaf) => (leaf?, false),
-            None => (self.interruptible(pinning).await??, true),
+        let (leaf, was_away) = match self.pin_leaf_at_once(tree, key, known) {
+            Some(leaf) => (leaf, false),
+            None => {
+                let now = self.node().cache.seniority_now();
+                // A seal is left to the write, which may be its loader's. A pipeline's write must not have to wait.
+                let keeps_seal = !self.0.leaves.borrow().is_dashing();
+                let pinning = self.pin_leaf(tree, key, known, blocks_others, now, move |_| keeps_seal);
+                let mut pinning = Box::pin(pinning);
+                match pinning.as_mut().now_or_never() {
+                    Some(leaf) => (leaf?, false),
+                    None => (self.interruptible(pinning).await??, true),
+                }
+            }
         };
         let mut leaves = self.0.leaves.borrow_mut();
         if known.is_some() {
@@ -364,8 +370,9 @@ impl Statement {
         // Whatever goes wrong will go wrong again for the real read or write.
         if for_write {
             self.fetch_unless_posted(tree, key, false).await;
-        } else {
-            drop(connection.interruptible(connection.node().forest().read(tree, key)).await);
+        } else if connection.node().forest().read_at_once(tree, key).is_none() {
+            let reading = Box::pin(connection.node().forest().read(tree, key));
+            drop(connection.interruptible(reading).await);
         }
     }
 

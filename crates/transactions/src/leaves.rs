@@ -182,6 +182,20 @@ impl Leaves {
 }
 
 impl Connection {
+    /// [`Self::pin_leaf`] for most writes, which find their leaf here and need none of the state of a wait.
+    pub(crate) fn pin_leaf_at_once(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        known: Option<BlockId>,
+    ) -> Option<LeafMut<'_>> {
+        let forest = self.node().forest();
+        match known {
+            Some(id) => forest.try_write(tree, id, key),
+            None => forest.write_at_once(tree, key),
+        }
+    }
+
     /// Pins a key's leaf. One that is `known` is taken even if another node has asked for it, or a
     /// line would let only one waiter through each time that the leaf came by. `seniority` counts
     /// only outside a pipeline. `is_own` is as for [`baton_tree::Forest::write_among`].

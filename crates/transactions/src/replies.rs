@@ -26,7 +26,9 @@ impl Connection {
         self.0.leaves.borrow_mut().finish();
         self.0.operations.set(0);
         let due = self.0.debts.borrow_mut().due(are_bare);
-        self.node().pipeline.settle(due).await?;
+        if !self.node().pipeline.is_paid(due) {
+            Box::pin(self.node().pipeline.settle(due)).await?;
+        }
         self.note(Event::Paid);
         Ok(())
     }

@@ -115,7 +115,7 @@ impl Forest {
     }
 
     /// The same, if the blocks at hand lead straight to it.
-    pub fn try_read(&self, tree: Tree, key: &[u8]) -> Option<Leaf> {
+    pub fn read_at_once(&self, tree: Tree, key: &[u8]) -> Option<Leaf> {
         let leaf = Node(self.cache().try_read(self.guess_leaf(tree, key)?)?);
         (leaf.place(tree.id, 0, Target::At(key)) == Place::Here).then_some(leaf)
     }
@@ -123,6 +123,13 @@ impl Forest {
     /// Pins the leaf that covers `key`.
     pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
         self.write_among(tree, key, None, |_| false, async |_| None).await
+    }
+
+    /// The same, if the blocks at hand lead straight to it, and it is here and has no seal.
+    pub fn write_at_once(&self, tree: Tree, key: &[u8]) -> Option<LeafMut<'_>> {
+        let node = Node(self.cache().write_at_once(self.guess_leaf(tree, key)?)?);
+        let is_ready = node.place(tree.id, 0, Target::At(key)) == Place::Here && !node.is_sealed();
+        is_ready.then_some(LeafMut { forest: self, tree, node })
     }
 
     /// See [`Cache::write_as`].

@@ -520,7 +520,7 @@ impl Block {
         if !self.is_open() {
             return Ok(());
         }
-        self.try_commit(caller).await.inspect_err(|_| self.roll_back())
+        Box::pin(self.try_commit(caller)).await.inspect_err(|_| self.roll_back())
     }
 
     async fn try_commit(&self, caller: &mut impl Caller) -> Outcome {

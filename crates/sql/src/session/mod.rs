@@ -337,23 +337,23 @@ impl Conversation<'_> {
         }
     }
 
-    /// Waits for the client, as long as the session may last.
-    async fn wait_for_request(&mut self) -> Outcome {
-        let runner @ Runner { env, block } = self.runner;
+    /// Fails if the session may not last until its next request.
+    fn has_request(&mut self) -> Outcome<bool> {
         // A stored commit gets the rest of its answer, even if the session has been told to end.
         if self.link.replies.owes_answer()
             && matches!(self.link.requests.front(), Some(Request::Sync))
         {
-            return Ok(());
+            return Ok(true);
         }
-        check_signal(env)?;
+        check_signal(&self.runner.env)?;
+        self.waiting_listener().map_or(Ok(()), |it| it.check())?;
+        if self.must_move() { Err(Stop::Evicted) } else { Ok(!self.link.requests.is_empty()) }
+    }
+
+    /// Waits for the client, as long as the session may last.
+    async fn wait_for_request(&mut self) -> Outcome {
+        let runner @ Runner { env, block } = self.runner;
         let listener = self.waiting_listener();
-        listener.map_or(Ok(()), |it| it.check())?;
-        if self.must_move() {
-            return Err(Stop::Evicted);
-        } else if !self.link.requests.is_empty() {
-            return Ok(());
-        }
         runner.forget_last_read();
         if env.shows_transaction() && !block.is_open() {
             self.runner.show_pause();

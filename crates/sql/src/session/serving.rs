@@ -138,7 +138,11 @@ impl Conversation<'_> {
     async fn admit_request(&mut self) -> Outcome {
         loop {
             baton_query::end_long_turn().await;
-            if let Err(stop) = self.wait_for_request().await {
+            let waited = match self.has_request() {
+                Ok(false) => Box::pin(self.wait_for_request()).await,
+                other => other.map(drop),
+            };
+            if let Err(stop) = waited {
                 if matches!(stop, Stop::Evicted) && self.must_move() {
                     Box::pin(self.renew_ticket()).await;
                 }
@@ -152,7 +156,7 @@ impl Conversation<'_> {
             Box::pin(self.link.flush()).await?;
         }
         if self.link.notes.is_some() {
-            self.prepare_request().await?;
+            Box::pin(self.prepare_request()).await?;
         }
         if self.is_dismissed() || self.link.replies.is_admitted_as_reset() {
             Box::pin(self.refuse_if_dismissed()).await?;

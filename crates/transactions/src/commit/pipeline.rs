@@ -200,6 +200,12 @@ impl Pipeline {
         queue.last_ticket(dependency) <= queue.durable
     }
 
+    /// Whether [`Self::settle`] has nothing to wait for.
+    pub fn is_paid(&self, (round, dependency): (Round, Dependency)) -> bool {
+        round.0 <= self.answered.load(SeqCst)
+            && (dependency == Dependency::default() || self.is_settled(dependency))
+    }
+
     /// Waits until storage has answered the round (rule 17), and the dependency is durable (rule 18).
     pub async fn settle(&self, (round, dependency): (Round, Dependency)) -> Result<()> {
         self.request_round(round);

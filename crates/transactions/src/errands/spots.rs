@@ -11,7 +11,6 @@ use std::hash::BuildHasher;
 use baton_model::{BlockId, HashSet};
 use baton_tree::{Bounds, Tree};
 
-
 /// No block has an address with this bit.
 const FENCE: u64 = 1 << 63;
 

@@ -219,7 +219,7 @@ impl Reader {
     /// The leaf that covers `key`, ready to be picked from.
     pub async fn leaf_for(&mut self, tree: Tree, key: &[u8]) -> Result<Leaf> {
         loop {
-            let leaf = match self.transaction.node().forest().try_read(tree, key) {
+            let leaf = match self.transaction.node().forest().read_at_once(tree, key) {
                 Some(leaf) => leaf,
                 None => Box::pin(self.fetch_leaf(tree, key)).await?,
             };

@@ -96,7 +96,11 @@ impl Transaction {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
             connection.note_data();
             let next = {
-                let mut leaf = attempt.pin().await?;
+                let mut leaf = match attempt.pin_at_once() {
+                    Some(leaf) => leaf,
+                    None => Box::pin(attempt.pin()).await?,
+                };
+                attempt.leaf = Some(leaf.block().id());
                 self.check_running()?;
                 let next = attempt.visit(&mut leaf, &mut decide)?;
                 if matches!(next, Next::Wait(_) | Next::AwaitFold(_)) {
@@ -122,17 +126,25 @@ impl Transaction {
 }
 
 impl<'a> Attempt<'a> {
+    fn likely_leaf(&self) -> Option<BlockId> {
+        let Request { tree, key, .. } = self.requester.request;
+        self.leaf.or_else(|| self.requester.leaves().likely_leaf(tree, key))
+    }
+
+    fn pin_at_once(&self) -> Option<LeafMut<'a>> {
+        let Request { tree, key, .. } = self.requester.request;
+        self.requester.connection().pin_leaf_at_once(tree, key, self.likely_leaf())
+    }
+
     async fn pin(&mut self) -> Result<LeafMut<'a>> {
+        let known = self.likely_leaf();
         let Self { requester, waiter, .. } = self;
         let (connection, Request { tree, key, .. }) = (requester.connection(), requester.request);
-        let known = self.leaf.or_else(|| requester.leaves().likely_leaf(tree, key));
         let blocks_others = waiter.has_turn() || requester.transaction.0.has_locked.get();
         let is_own = is_only_of(requester.transaction.xid_if_assigned());
         let pinning =
             connection.pin_leaf(tree, key, known, blocks_others, waiter.seniority, is_own);
-        let leaf = connection.interruptible(requester.hold_during(pin!(pinning))).await??;
-        self.leaf = Some(leaf.block().id());
-        Ok(leaf)
+        connection.interruptible(requester.hold_during(pin!(pinning))).await?
     }
 
     /// Gets what a visit lacked. Returns the answer if no more visits are needed.

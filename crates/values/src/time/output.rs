@@ -80,7 +80,8 @@ pub(super) fn write_offset(offset: i32, with_minutes: bool, out: &mut Vec<u8>) {
     let size = u64::from(offset.unsigned_abs());
     out.push(if offset < 0 { b'-' } else { b'+' });
     write_padded(size / 3600, 2, out);
-    for (part, is_shown) in [(size / 60, size % 3600 != 0 || with_minutes), (size, size % 60 != 0)] {
+    for (part, is_shown) in [(size / 60, size % 3600 != 0 || with_minutes), (size, size % 60 != 0)]
+    {
         if is_shown {
             out.push(b':');
             write_padded(part % 60, 2, out);
