@@ -1,6 +1,7 @@
 //! The real platform: one tokio current-thread runtime for each worker.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bell;
 mod disk;
 mod lulls;
 mod names;
@@ -25,17 +26,23 @@ use crate::{Instant, Sleep};
 pub use threads::{cores, run};
 pub use vigil::{AwaitedMessage, hurry, sleep_when_idle};
 
-static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+/// One moment as both kinds of instant. Ours is read first, so that no timer is early.
+static STARTED: LazyLock<(Instant, std::time::Instant)> =
+    LazyLock::new(|| (Os.now(), std::time::Instant::now()));
 
-/// The clock's first reading. It is far from zero so that callers can subtract from it.
-const FIRST_READING: Instant = Instant::from_nanos(1 << 50);
+/// The least that the clock reads. It is far from zero so that callers can subtract from it.
+const FIRST_READING: u64 = 1 << 50;
 
 pub struct Os;
 
 impl Platform for Os {
     #[inline]
     fn now(&self) -> Instant {
-        FIRST_READING + STARTED.elapsed()
+        // The standard library's checks and conversions take longer than the reading itself.
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+        Instant::from_nanos(
+            FIRST_READING + time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64,
+        )
     }
 
     fn wall_clock(&self) -> SystemTime {
@@ -55,7 +62,7 @@ impl Platform for Os {
 
     fn sleep_until(&self, deadline: Instant) -> Sleep {
         const FAR: Duration = Duration::from_secs(30 * 365 * 86_400);
-        let deadline = *STARTED + (deadline - FIRST_READING).min(FAR);
+        let deadline = STARTED.1 + (deadline - STARTED.0).min(FAR);
         // The timer is made at the first poll, so it belongs to the thread that waits.
         Box::pin(async move { tokio::time::sleep_until(deadline.into()).await })
     }

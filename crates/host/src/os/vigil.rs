@@ -14,12 +14,14 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::Context;
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
 
+use super::bell::Bell;
 use super::lulls;
 use crate::WorkerTimes;
 
@@ -127,14 +129,18 @@ pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
         last_nap,
         times,
     };
-    poll_fn(|cx| {
+    let bell = Arc::new(Bell::new(poll_fn(|cx| Poll::Ready(cx.waker().clone())).await));
+    let waker = Waker::from(bell.clone());
+    poll_fn(|outer| {
+        bell.get_up();
+        let cx = &mut Context::from_waker(&waker);
         let mut ended = tasks.as_mut().poll(cx);
         // They run before the vigil offers the core to other threads.
         if ended.is_pending() && lulls::wake_due(WORK_BEGAN.get().is_none()) {
             ended = tasks.as_mut().poll(cx);
         }
-        if vigil.goes_on() || lulls::are_awaited() {
-            wake_after_a_look(cx);
+        if vigil.goes_on() || lulls::are_awaited() || !bell.lie_down() {
+            wake_after_a_look(outer);
         }
         ended
     })
