@@ -30,7 +30,8 @@ use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{CommitError, Error, Result};
 
-/// A batch of no more commits than this is stamped at once, since no later flush may be near.
+/// In a cluster, a batch of no more commits than this is stamped at once, since no later flush may be near.
+/// Every tick waits for that, and nobody waits for a lone node's leaves.
 const FEW_COMMITS: usize = 2;
 
 /// Holds the horizon back for as long as it lives.
@@ -323,8 +324,9 @@ impl Pipeline {
         }
 
         let Some(end) = end else { return Ok(()) };
+        let may_be_wanted_soon = records.len() <= FEW_COMMITS && !self.life.is_alone();
         for (commit, &(_, at)) in commits.iter_mut().zip(&records) {
-            if records.len() <= FEW_COMMITS || commit.writes.lingers.iter().any(Linger::is_wanted) {
+            if may_be_wanted_soon || commit.writes.lingers.iter().any(Linger::is_wanted) {
                 std::mem::take(&mut commit.writes).stamp(node, at).await?;
             }
         }
