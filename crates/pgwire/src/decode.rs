@@ -134,7 +134,7 @@ pub fn copy_data(input: &mut BytesMut) -> Option<Bytes> {
 
 /// Appends what one message asks for.
 pub fn request(kind: u8, mut body: Body, into: &mut Requests) {
-    match body.request(kind).and_then(|request| body.end().map(|()| request)) {
+    match body.request(kind) {
         Ok(request) => into.push_back(request),
         Err(error) if matches!(kind, b'Q' | b'F') => into.push_back(Request::InvalidQuery(error)),
         Err(error) => {
@@ -157,7 +157,7 @@ fn too_short<E>(_: E) -> SqlError {
 
 impl Body {
     fn request(&mut self, kind: u8) -> Result<Request> {
-        Ok(match kind {
+        let request = match kind {
             b'Q' => Request::Query(self.string()?),
             b'P' => Request::Parse {
                 statement: self.string()?,
@@ -193,7 +193,9 @@ impl Body {
             b'c' => Request::CopyDone,
             b'f' => Request::CopyFail(self.string()?),
             _ => return Err(SqlError::unsupported("the fast-path function call")),
-        })
+        };
+        self.end()?;
+        Ok(request)
     }
 
     fn u8(&mut self) -> Result<u8> {
@@ -214,6 +216,10 @@ impl Body {
 
     /// A string, without its terminator.
     pub fn string(&mut self) -> Result<Bytes> {
+        if self.0.first() == Some(&0) {
+            self.0.advance(1);
+            return Ok(Bytes::new());
+        }
         let len = memchr::memchr(0, &self.0);
         let string = self.0.split_to(len.ok_or_else(|| violation("invalid string in message"))?);
         self.0.advance(1);
@@ -250,7 +256,11 @@ impl Body {
             1 => Ok(Format::Binary),
             _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "unsupported format code: {code}")),
         };
-        (0..self.u16()?).map(|_| self.u16().and_then(format)).collect()
+        let mut formats = Formats::new();
+        for _ in 0..self.u16()? {
+            formats.push(format(self.u16()?)?);
+        }
+        Ok(formats)
     }
 
     pub fn end(&self) -> Result<()> {

@@ -121,7 +121,10 @@ pub fn plain(out: &mut Vec<u8>, kind: u8, body: &[u8]) {
 
 /// A zero byte would end the string early and be read as the next field, so it is left out.
 fn string(out: &mut Vec<u8>, text: &str) {
-    text.split('\0').for_each(|part| out.extend_from_slice(part.as_bytes()));
+    match text.as_bytes().contains(&0) {
+        true => out.extend(text.bytes().filter(|&byte| byte != 0)),
+        false => out.extend_from_slice(text.as_bytes()),
+    }
     out.push(0);
 }
 

@@ -158,7 +158,8 @@ impl Connection {
                 let now = self.node().cache.seniority_now();
                 // A seal is left to the write, which may be its loader's. A pipeline's write must not have to wait.
                 let keeps_seal = !self.0.leaves.borrow().is_dashing();
-                let pinning = self.pin_leaf(tree, key, known, blocks_others, now, move |_| keeps_seal);
+                let pinning =
+                    self.pin_leaf(tree, key, known, blocks_others, now, move |_| keeps_seal);
                 let mut pinning = Box::pin(pinning);
                 match pinning.as_mut().now_or_never() {
                     Some(leaf) => (leaf?, false),

@@ -67,7 +67,10 @@ impl Portals {
 
     /// Its statement, and the formats of its results.
     pub fn portal(&self, name: &[u8]) -> Option<(Rc<Prepared>, Formats)> {
-        self.portals.borrow().get(name).map(|it| (it.statement.clone(), it.formats.clone()))
+        self.portals
+            .borrow()
+            .get(name)
+            .map(|it| (it.statement.clone(), Formats::from_slice(&it.formats)))
     }
 
     pub fn put_portal(&self, name: &[u8], portal: Portal) {

@@ -46,7 +46,8 @@ impl TableCells {
         let (id, version) = entry.leaf;
         let edition = Some(cache.edition(id));
         if entry.checked_in != edition {
-            entry.checked_in = edition.filter(|_| cache.try_read(id).is_some_and(|it| it.version() == version));
+            entry.checked_in =
+                edition.filter(|_| cache.try_read(id).is_some_and(|it| it.version() == version));
         }
         entry.checked_in.and(Some(entry.cell))
     }
