@@ -101,6 +101,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Where a transaction's time goes](processor-time.md)
 - [Building the release by a profile](profile-guided-builds.md)
 - [Counting instructions in CI](counting-instructions.md)
+- [A cheaper path](cheaper-path.md)
 
 ## Sessions, the proxy and security
 

@@ -608,3 +608,5 @@ A second reader, a model, found three of these looser. The convoy's test stopped
 `a_routines_role_gives_way_to_the_sessions_in_an_errand` now calls its routine once beforehand, since [a first use of a custom setting](bugs/guest-resets-to-the-present-value.md) stays with the session. Its checks are the same. `a_number_that_runs_into_a_slash_is_refused` lost its mark, and must pass.
 
 Since [guests take no advisory locks](bugs/second-run-meets-its-own-lock.md), `unforwarded.rs` requires that they stay, where two of its tests required that they travel. The planted `errand-commits-for-a-dead-origin` now also skips the abort of such an errand, which would otherwise hide it.
+
+`mending::lose_a_receipt` took the first block with a reply in it. After a change to the stamps and the tree, that was a receipt of the first life, whose own IDs are rightly called aborted without it. It now takes one of the second life, as it meant to. Its checks are the same. This is by the change's author.

@@ -438,7 +438,10 @@ fn lose_a_receipt(padding: usize) {
         millis(5000).await;
         let stored = flushed(stage).await;
         assert!(!stored.iter().any(|it| it.has("a kept reply")));
-        let victim = stored.iter().find(|it| it.is_allocated(NODE) && it.has_a_reply()).unwrap();
+        // The first life may have left receipts too, whose loss says nothing of its own IDs.
+        let is_second_lifes = |it: &&Stored| it.body[13..16] == [2, 0, 0];
+        let mut replies = stored.iter().filter(|it| it.is_allocated(NODE) && it.has_a_reply());
+        let victim = replies.find(is_second_lifes).unwrap();
         lose(stage, &[victim]).await;
         assert_eq!(stage.mend(0).await.unwrap(), [victim.id]);
         assert_eq!(stage.problems().await, [""; 0]);
