@@ -610,3 +610,5 @@ A second reader, a model, found three of these looser. The convoy's test stopped
 Since [guests take no advisory locks](bugs/second-run-meets-its-own-lock.md), `unforwarded.rs` requires that they stay, where two of its tests required that they travel. The planted `errand-commits-for-a-dead-origin` now also skips the abort of such an errand, which would otherwise hide it.
 
 `mending::lose_a_receipt` took the first block with a reply in it. After a change to the stamps and the tree, that was a receipt of the first life, whose own IDs are rightly called aborted without it. It now takes one of the second life, as it meant to. Its checks are the same. This is by the change's author.
+
+`nor_does_it_among_pipelines_that_lock_their_rows` has lost its mark, since [the convoy is fixed](bugs/convoy-outlasts-its-hold.md).

@@ -1,6 +1,6 @@
 # Pipelines that queue behind each other for good
 
-**The limit below was reverted.** [Additions](additions.md) then ended the problem for pipelines that only add, and [lines](lines.md#convoys) for those that lock. Commit f573410 has its code and its tests (`overload.rs`). [An attack](#the-attack-that-reverted-it) found new waits and errors.
+**The limit below was reverted.** [Additions](additions.md) and [their posts from a line](#lines-of-additions) then ended the problem for pipelines that only add, and [lines](lines.md#convoys) and [their order](#holders-go-first) for those that lock. Commit f573410 has its code and its tests (`overload.rs`). [An attack](#the-attack-that-reverted-it) found new waits and errors.
 
 **The problem.** On 16 machines, 9,000 clients fell from 38,000 transactions a second to under 10,000, and stayed there. The hub had 5,000 errands waiting for row locks, and asked 29,000 questions a second.
 
@@ -89,3 +89,37 @@ That build still counted its waits, and the books of its function and locking ru
 A second run offered 25,000 a second from 4,000 clients, and 110,000 for 4 s. The surge began just as its own first queue ended. The backlog drained at 47,000 to 61,000 a second after a first second of 38,000. The run ended 4 s after most of it had, with a p99 of 2.8 s that was still falling.
 
 **What is left.** Thousands of clients that start at once make their first calls before any footprint or home exists. Those take 6 to 10 s to drain, at a fifth of the rate, and do so again after the function is replaced.
+
+## Lines of additions
+
+Plain payments [fell into a convoy](bugs/line-of-additions-never-drains.md) on sixteen machines, though none of them needs a lock.
+
+**The roofline.** A row's home takes about 250 additions in four round trips. A leaf that goes round takes one node's 32 turns in a hop of four or five, and each waiter needed two or three visits.
+
+In the simulator, 3,000 clients paid on 8 nodes with round trips of 16 ms, and the second hottest of 100,000 accounts was locked for 300 ms about every 2 s. Each row is one run.
+
+| Design | Additions that left the line in a second | Longest wait after the first five seconds |
+| --- | --- | --- |
+| Each fetches the leaf | 105 to 380, and the line never emptied | 5.9 s |
+| Each is posted in its turn, and fetches the leaf if a lock refuses it | 190 to 260, and the line never emptied | 2.8 s |
+| **It waits for that lock without the leaf, and the home asks how the lock has ended** | The whole line, of 400 to 470 | 1.8 s |
+
+The second gained little because the 256 that have turns are all refused during the hold. With 800 clients that add to one row, which is locked three times, the longest wait fell from 3.9 s to 1.6, and half as many again were served.
+
+**A wrong guess:** that the waiters were lockers, which should become additions. All but one were additions already.
+
+**What is left.** Those that are refused before the line has its sign still fetch the leaf, which takes one round of the nodes. Most of the remaining wait is the locker's own, for that round and for the open additions.
+
+## Holders go first
+
+After [a long hold](bugs/convoy-outlasts-its-hold.md), the longest lines stood still, since their rows' holders waited in other lines. These are the payments of the third second after the hold among 2,000 pipelines that lock, in six seeds.
+
+| Head start of a line's leader, and of any other holder | Payments |
+| --- | --- |
+| 1 s and none, as it was | 1,671 to 4,152 |
+| 60 s and none | 2,574, in one other seed, which had made 2,246 |
+| 60 s and 30 s | 5,043 to 6,167 |
+| 10 s and 10 s | 5,079 to 5,949 |
+| **3 s and 2 s** | 4,478 to 5,561 |
+
+The least was chosen, since it is also how long others can be passed. It is only for pipelines, whose order is loose anyway. Statement by statement it gained nothing, and would depart from PostgreSQL's order.

@@ -25,7 +25,7 @@ use crate::locks::line::Note;
 use crate::locks::line::order::PlaceId;
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
-use crate::posts::{Applied, Ending, Post};
+use crate::posts::{Applied, Ending, Post, Remark};
 use crate::sequences::ordered;
 use crate::session::SessionId;
 use crate::{Error, Result, Sequence, Xid};
@@ -73,6 +73,8 @@ pub enum Answer {
     Sequence(ordered::Reply),
     Places(Vec<u32>),
     Done,
+    /// From level 3.
+    PostWithRemark(Applied, Remark),
     /// From level 3.
     Rows(Vec<bytes::Bytes>),
 }
@@ -230,7 +232,8 @@ impl NodeState {
             Ok(Message::Post(id, post)) => {
                 let node = self.clone();
                 self.life.spawn(async move {
-                    let answer = node.take_post(post).await.map(Answer::Post);
+                    let applied = node.take_post(post).await;
+                    let answer = applied.map(|it| it.into_answer(node.life.view().level));
                     node.tell(from, &Message::Answer(id, answer));
                 });
             }

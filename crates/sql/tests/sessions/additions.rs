@@ -1,6 +1,7 @@
 //! Which updates are made as additions, and that their clients can't tell.
 
 mod crowds;
+mod lines;
 mod meetings;
 mod reservable;
 mod rules;

@@ -175,7 +175,6 @@ fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
     leaves_no_convoy(1, Shape::Adding, 2000);
 }
 
-#[baton_bugs::open_bug("convoy-outlasts-its-hold", "the rate fell")]
 #[test]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
     // A seed takes about a minute, and few show the bug.

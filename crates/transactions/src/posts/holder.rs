@@ -8,18 +8,22 @@ use baton_model::{BlockId, Lsn};
 use baton_tree::LeafMut;
 use bytes::Bytes;
 
-use super::{Applied, Ending, Post, Posted};
+use super::{Applied, Ending, Pass, Post, Posted, Remark};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::commit::outcomes::Verdict;
+use crate::commit::status::Inquiry;
 use crate::database::NodeState;
 use crate::errands::spots;
+use crate::locks::mode::Mode;
 use crate::row::addition::store::Admission;
 use crate::row::addition::{Addition, Refusal};
-use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
+use crate::row::cell::{Author, Body, Cell, Kind, Locker, Step, Version};
+use crate::row::decision::{Decision, Finding};
 use crate::row::fit::max_len;
+use crate::row::request::{Expects, Request};
 use crate::row::tidy::Litter;
 use crate::spans::Span;
-use crate::{Error, Result};
+use crate::{Error, Isolation, Result, RowLock};
 
 impl NodeState {
     /// It fails only if this life has ended, since the sender must learn of every change that is made.
@@ -73,19 +77,34 @@ impl NodeState {
             if self.standing(post.xid, LATEST) == Standing::Aborted {
                 return Ok(None);
             }
-            if !matches!(change, Posted::Add(_)) {
+            if !change.is_addition() {
                 applied.spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
             }
             let outcome = match change {
                 Posted::Insert(value) => self.insert_for(post, key, value, &mut leaf),
                 Posted::Delete => self.delete_for(post, key, &mut leaf)?,
-                Posted::Add(addition) => self.add_for(post, key, addition, &mut leaf)?,
+                Posted::Add(addition) => {
+                    self.add_for(post, (key, addition), None, &mut leaf, applied)?
+                }
+                Posted::AddInTurn(addition, pass) => {
+                    self.add_for(post, (key, addition), Some(*pass), &mut leaf, applied)?
+                }
             };
             match outcome {
                 // The leaf's position in the log is only now past this change.
                 Admission::Made => return Ok(Some((id, leaf.finish()))),
                 Admission::Refused(refusal) => {
                     drop(leaf);
+                    // The sender may have seen that lock's transaction end, of which nobody tells this node.
+                    if let Some(Remark::Lock(xid, _)) = applied.remark
+                        && self.standing(xid, LATEST) == Standing::Unknown
+                    {
+                        self.inquire(xid, Inquiry::AsOf(LATEST)).await?;
+                        if self.standing(xid, LATEST).has_let_go() {
+                            applied.remark = None;
+                            continue;
+                        }
+                    }
                     // Nobody tells it how the additions of a dead node have ended.
                     if matches!(refusal, Refusal::DependsOn(_)) {
                         self.fold_soon(tree, key);
@@ -170,12 +189,14 @@ impl NodeState {
         })
     }
 
+    /// With a `pass`, it is made only to the row of that one's mark.
     fn add_for(
         &self,
         post: &Post,
-        key: &[u8],
-        addition: &Addition,
+        (key, addition): (&[u8], &Addition),
+        pass: Option<Pass>,
         leaf: &mut LeafMut<'_>,
+        applied: &mut Applied,
     ) -> Result<Admission> {
         let stored = leaf.get(key).unwrap_or_default().to_vec();
         let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
@@ -194,10 +215,38 @@ impl NodeState {
             Standing::Queued(..) if !is_local => Standing::Open,
             standing => standing,
         };
-        Ok(match cell.bars_addition_by(post.xid) {
-            true => Admission::Refused(Refusal::Barred),
-            false => self.admit(row, leaf, (&mut cell, &litter), by, addition, standing),
-        })
+        let line = cell.signs().next().map(|sign| sign.xid);
+        let turn = pass.filter(|pass| line.is_none_or(|line| line == pass.line));
+        if cell.bars_addition_by(post.xid, turn.is_some()) {
+            let lock = cell.locks().find(|&(xid, mode)| xid != post.xid && mode.bars_additions());
+            applied.remark = match turn {
+                Some(_) => lock.map(|(xid, mode)| Remark::Lock(xid, mode)),
+                None => line.map(Remark::Line),
+            };
+            return Ok(Admission::Refused(Refusal::Barred));
+        }
+        if let Some(mark) = pass.and_then(|pass| pass.mark)
+            && !planted!("rule-24-post-in-turn-ignores-its-mark")
+        {
+            let request = Request::new(post.tree, key, Expects::Row, Mode::ADDITION);
+            let request = Request { snapshot: Some(mark), ..request };
+            let has_past = leaf.pruned().max(litter.pruned) <= mark;
+            match Decision::new(&request, Isolation::ReadCommitted, standing).find(&cell)? {
+                Finding::Proceed(Some(live)) if has_past => {
+                    applied.remark = live.changed.then_some(Remark::HasChanged)
+                }
+                _ => return Ok(Admission::Refused(Refusal::Absent)),
+            }
+        }
+        // The signs stop newcomers for just as long as a locker waits.
+        if let Some(Pass { line, has_locker, .. }) = turn {
+            if !has_locker {
+                cell.leave_line_to_additions(line);
+            } else if !cell.signs().any(|sign| sign.mode.bars_additions()) {
+                cell.lockers.push(Locker::sign(line, RowLock::Share.into()));
+            }
+        }
+        Ok(self.admit(row, leaf, (&mut cell, &litter), by, addition, standing))
     }
 
     /// Stamps or removes what a transaction has posted here. Leaves that are not at hand are left to

@@ -18,7 +18,7 @@
 //! The sender reads and locks a row that it has posted from the post itself, until it changes that row.
 //!
 //! `sender` and `holder` have the two sides, and `deferred` the posts that no statement waits for.
-//! `offer` makes an addition, by a post if it can, and `outlook` says which updates may be additions.
+//! `offer` makes an addition, by a post if it can, even from its row's line. And `outlook` says which updates may be additions.
 //! `errands::post_homes` decides which leaves take posts.
 
 mod deferred;
@@ -29,13 +29,15 @@ pub mod sender;
 
 use std::time::Duration;
 
-use baton_model::BlockId;
+use baton_model::{BlockId, Level, Timestamp};
 use baton_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Xid;
 use crate::commit::outcomes::Verdict;
+use crate::locks::mode::Mode;
+use crate::peers::Answer;
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::VERSION_OVERHEAD;
 
@@ -60,14 +62,30 @@ pub enum Posted {
     Add(Addition),
     /// Deletes an index entry, if nobody else may have a lock on that. From level 3.
     Delete,
+    /// An addition whose turn has come in its row's line. From level 3.
+    AddInTurn(Addition, Pass),
+}
+
+/// Lets an addition pass the signs of the line in which it has a turn.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    pub line: Xid,
+    /// A waiter in that line would keep additions out.
+    pub has_locker: bool,
+    /// It is for the row that had its key then.
+    pub mark: Option<Timestamp>,
 }
 
 impl Posted {
+    fn is_addition(&self) -> bool {
+        matches!(self, Self::Add(_) | Self::AddInTurn(..))
+    }
+
     /// About how much it logs beside its key.
     fn size(&self) -> usize {
         match self {
             Self::Insert(value) => VERSION_OVERHEAD + value.len(),
-            Self::Add(_) => 2 * VERSION_OVERHEAD,
+            Self::Add(_) | Self::AddInTurn(..) => 2 * VERSION_OVERHEAD,
             Self::Delete => VERSION_OVERHEAD,
         }
     }
@@ -84,6 +102,30 @@ pub struct Applied {
     refusal: Option<Refusal>,
     /// An addition has found no room within its post's patience.
     has_timed_out: bool,
+    /// It travels beside the rest, in [`Answer::PostWithRemark`].
+    #[serde(skip)]
+    remark: Option<Remark>,
+}
+
+/// What the holder has seen in an addition's cell, so that the sender need not fetch the leaf. From level 3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remark {
+    /// It is barred, and the row has this line.
+    Line(Xid),
+    /// It has its turn, and is barred by this lock.
+    Lock(Xid, Mode),
+    /// The row has been updated since its mark.
+    HasChanged,
+}
+
+impl Applied {
+    pub fn into_answer(self, level: Level) -> Answer {
+        let Some(remark) = self.remark.filter(|_| level >= Level::THIRD) else {
+            return Answer::Post(self);
+        };
+        baton_host::observe!("written-at", Level::THIRD.0.into());
+        Answer::PostWithRemark(self, remark)
+    }
 }
 
 /// Tells a holder how a sender's transaction has ended, so that the holder cleans up after its posts.

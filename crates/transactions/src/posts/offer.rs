@@ -5,19 +5,22 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{Instant, rare};
+use baton_model::Level;
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::FutureExt;
 
-use super::Posted;
 use super::outlook::MayWait;
+use super::{Applied, Pass, Posted, Remark};
 use crate::commit::knowledge::LATEST;
 use crate::commit::pipeline::Dependency;
+use crate::errands::routing::Target;
 use crate::locks::deadlock::Awaited;
 use crate::locks::mode::Mode;
+use crate::marks::Aim;
 use crate::row::request::{Base, Edit, Expects, Request};
 use crate::row::requester::Requester;
-use crate::{Addition, Error, Found, Refusal, Result, Sight, Statement, Wait};
+use crate::{Addition, Error, Found, Refusal, Result, Sight, Statement, Wait, Xid};
 
 /// An addition that waits for one open addition looks again this often, since any other may decide it.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -54,11 +57,21 @@ pub struct Doubt {
     waits: u32,
 }
 
+/// What has come of a post from a row's line.
+pub enum InTurn {
+    Made,
+    /// This lock is in its way.
+    Behind(Xid, Mode),
+    NotMade,
+    /// Its holder has died.
+    InDoubt,
+}
+
 impl Offer<'_> {
     /// Makes the addition unless that takes a wait for another transaction.
     pub async fn try_now(&self) -> Result<Added> {
         let (transaction, &Self { tree, key, .. }) = (self.statement.transaction(), self);
-        let (node, connection) = (transaction.node(), transaction.connection());
+        let node = transaction.node();
         self.statement.take_place();
         // A holder adds to whichever row has the key.
         while !self.statement.has_waited_for(tree, key)
@@ -66,29 +79,15 @@ impl Offer<'_> {
             && (self.ground == Ground::Reservable || transaction.has_time_to_post(tree, key))
             && let Some(target) = node.addition_target(tree, key)
         {
-            let change = (Bytes::copy_from_slice(key), Posted::Add(self.addition.clone()));
-            let sent = transaction.send_post(target, tree, vec![change]).await?;
-            // Another node's answer doesn't come from this one's cache.
-            let waits_here = target.home == node.id && sent.answer.clone().now_or_never().is_none();
             // Its successor finds the addition in the leaf if the dead holder has stored it.
-            let Some(applied) = connection.interruptible(sent.answer.clone()).await?? else {
-                rare!("addition: its holder dies");
+            let Some(applied) = self.post(target, Posted::Add(self.addition.clone())).await? else {
                 continue;
             };
-            transaction.check_running()?;
-            if waits_here {
-                connection.note_end_of_wait();
-            }
             if !applied.leaves.is_empty() {
-                if target.home == node.id {
-                    // It may rest on any commit in this node's log (rule 18).
-                    connection.depend_on(Dependency { at: LATEST, ..Dependency::default() });
-                }
                 return Ok(self.count());
             }
-            transaction.0.posts.borrow_mut().0.pop_if(|last| Rc::ptr_eq(last, &sent));
-            if applied.has_timed_out {
-                return Err(Error::LockTimeout);
+            if let Some(Remark::Line(line)) = applied.remark {
+                node.lines.hints.note(tree, key, line);
             }
             // A holder that has met an error can't say whether an earlier one has made the addition.
             match applied.refusal {
@@ -102,6 +101,59 @@ impl Offer<'_> {
         self.write(Wait::Later).await
     }
 
+    /// `None` if the holder has died.
+    async fn post(&self, target: Target, change: Posted) -> Result<Option<Applied>> {
+        let transaction = self.statement.transaction();
+        let (is_local, connection) =
+            (target.home == transaction.node().id, transaction.connection());
+        let changes = vec![(Bytes::copy_from_slice(self.key), change)];
+        let sent = transaction.send_post(target, self.tree, changes).await?;
+        // Another node's answer doesn't come from this one's cache.
+        let waits_here = is_local && sent.answer.clone().now_or_never().is_none();
+        let Some(applied) = connection.interruptible(sent.answer.clone()).await?? else {
+            rare!("addition: its holder dies");
+            return Ok(None);
+        };
+        transaction.check_running()?;
+        if waits_here {
+            connection.note_end_of_wait();
+        }
+        if applied.leaves.is_empty() {
+            transaction.0.posts.borrow_mut().0.pop_if(|last| Rc::ptr_eq(last, &sent));
+        } else if is_local {
+            // It may rest on any commit in this node's log (rule 18).
+            connection.depend_on(Dependency { at: LATEST, ..Dependency::default() });
+        }
+        if applied.has_timed_out { Err(Error::LockTimeout) } else { Ok(Some(applied)) }
+    }
+
+    /// For a waiter that has a turn. Whatever keeps this from being made, a visit to the leaf meets it too.
+    pub(crate) async fn post_in_turn(&self, pass: Pass) -> Result<InTurn> {
+        let &Self { statement, tree, key, .. } = self;
+        let node = statement.transaction().node();
+        let Some(target) = node.addition_target(tree, key).filter(|it| it.home != node.id) else {
+            return Ok(InTurn::NotMade);
+        };
+        rare!("addition: it is posted from its row's line");
+        baton_host::observe!("written-at", Level::THIRD.0.into());
+        Ok(match self.post(target, Posted::AddInTurn(self.addition.clone(), pass)).await? {
+            None => InTurn::InDoubt,
+            Some(Applied { remark: Some(Remark::Lock(xid, mode)), .. }) => {
+                InTurn::Behind(xid, mode)
+            }
+            Some(applied) if applied.leaves.is_empty() => InTurn::NotMade,
+            Some(applied) => {
+                statement.reach(
+                    Aim::Unmarked,
+                    tree,
+                    key,
+                    applied.remark == Some(Remark::HasChanged),
+                )?;
+                InTurn::Made
+            }
+        })
+    }
+
     /// Tries again after [`Refusal::Unfit`]. From now on it fetches the leaf, and brings the fields that it
     /// needs into the cell. `defaults` is a row of the values that columns have in rows older than they are.
     /// Those go into a committed version, so they must be from a committed definition.
@@ -113,7 +165,7 @@ impl Offer<'_> {
         self.try_now().await
     }
 
-    /// Fetches the leaf, and waits for its turn. It is still an addition then, so those who have queued
+    /// Waits for its turn in the row's line. It is still an addition then, so those who have queued
     /// behind a lock all go at once, and don't keep the queue alive.
     pub async fn make_in_turn(&self) -> Result<Added> {
         self.write(Wait::Block).await
@@ -169,7 +221,13 @@ impl Offer<'_> {
     async fn write(&self, wait: Wait) -> Result<Added> {
         let &Self { statement, tree, key, .. } = self;
         let aim = statement.aim(tree, key, Sight::ByKey, wait).await?;
-        let request = Request { snapshot: aim.mark(), ..self.request(wait) };
+        let may_post = wait == Wait::Block
+            && aim != Aim::Lost
+            && self.defaults.is_none()
+            && statement.transaction().node().life.view().level >= Level::THIRD
+            && !baton_host::planted!("additions-in-line-fetch-their-leaf");
+        let offer = may_post.then_some(self);
+        let request = Request { snapshot: aim.mark(), offer, ..self.request(wait) };
         let why = Refusal::Barred.into();
         let add = |base: Option<Base<'_>>| {
             statement.reach(aim, tree, key, base.is_some_and(|base| base.changed))?;

@@ -66,7 +66,7 @@ impl Posts {
     pub fn has_added_to(&self, tree: Tree, key: &[u8]) -> bool {
         let is_made = |sent: &&Sent| sent.applied().is_some() && !sent.is_refused();
         let mut changes = self.to(tree).filter(is_made).map(|sent| &sent.post.changes[0]);
-        changes.any(|(posted, change)| posted == key && matches!(change, Posted::Add(_)))
+        changes.any(|(posted, change)| posted == key && change.is_addition())
     }
 
     /// Whether it has changed the key's cell, or may have.
@@ -91,7 +91,7 @@ impl Posts {
         let Some((last, earlier)) = self.0.split_last() else { return };
         let is_to_its_row = |(_, sent): &(usize, &Rc<Sent>)| {
             let (key, change) = &sent.post.changes[0];
-            matches!(change, Posted::Add(_))
+            change.is_addition()
                 && (sent.post.tree, key) == (last.post.tree, &last.post.changes[0].0)
         };
         let others = earlier.iter().enumerate().rev().filter(is_to_its_row);
@@ -139,7 +139,7 @@ impl Posts {
     fn tell_holders(&self, node: &Arc<NodeState>, xid: Xid, verdict: Verdict) {
         for sent in self.0.iter().filter(|sent| sent.keys().next().is_some()) {
             let (tree, (first, change)) = (sent.post.tree, &sent.post.changes[0]);
-            let (are_additions, holder) = (matches!(change, Posted::Add(_)), sent.target.home);
+            let (are_additions, holder) = (change.is_addition(), sent.target.home);
             let heir = || node.addition_target(tree, first).filter(|_| are_additions);
             let cleaner = match node.life.view().fences(holder) {
                 true => heir().map_or(node.id, |target| target.home),
@@ -348,6 +348,9 @@ impl NodeState {
         async move {
             let applied = match node.finish_call(call).await? {
                 Some(Answer::Post(applied)) => applied,
+                Some(Answer::PostWithRemark(applied, it)) => {
+                    Applied { remark: Some(it), ..applied }
+                }
                 Some(other) => unreachable!("sent a post, and got {other:?}"),
                 None => return Ok(None),
             };

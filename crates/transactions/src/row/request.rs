@@ -6,12 +6,12 @@ use std::sync::Arc;
 use baton_model::Timestamp;
 use baton_tree::{Need, Tree};
 
-use crate::Wait;
 use crate::database::system;
 use crate::locks::mode::{Mode, Modes};
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Kind, Step, Version};
 use crate::row::identity::Hold;
+use crate::{Offer, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
@@ -22,7 +22,7 @@ pub enum Expects {
     Anything,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Request<'k> {
     pub tree: Tree,
     pub key: &'k [u8],
@@ -50,6 +50,8 @@ pub struct Request<'k> {
     pub need: Need,
     /// The key is an index entry's, which no blanket covers.
     pub is_entry: bool,
+    /// If given, it is posted when its turn comes in the row's line.
+    pub offer: Option<&'k Offer<'k>>,
 }
 
 impl<'k> Request<'k> {
@@ -69,6 +71,7 @@ impl<'k> Request<'k> {
             step: None,
             huge: None,
             is_entry: false,
+            offer: None,
             // Readers lock tables too.
             need: if tree == system::TABLE_LOCKS { Need::Vital } else { Need::Growth },
         }

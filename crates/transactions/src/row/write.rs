@@ -90,7 +90,10 @@ impl Transaction {
             folder: None,
         };
         if attempt.waiter.joins_unseen(&attempt.requester) {
-            Box::pin(attempt.follow(Next::Wait(Obstacle::Queue))).await?;
+            let queueing = attempt.follow(Next::Wait(Obstacle::Queue));
+            if let Some(found) = Box::pin(queueing).await? {
+                return Ok(found);
+            }
         }
         loop {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
@@ -170,7 +173,12 @@ impl<'a> Attempt<'a> {
                 self.requester.leaves().loosen();
                 connection.interruptible(node.uncover(tree)).await??;
             }
-            Next::Wait(obstacle) => self.waiter.wait(&mut self.requester, obstacle).await?,
+            Next::Wait(obstacle) => {
+                self.waiter.wait(&mut self.requester, obstacle).await?;
+                if self.waiter.post_in_turn(&mut self.requester).await? {
+                    return Ok(Some(Found::Row(())));
+                }
+            }
             Next::AwaitRecord(xid) => {
                 baton_host::rare!("cell-full-of-queued-commits");
                 if let Some(writer) = node.writers.get(xid) {

@@ -32,7 +32,8 @@ use self::escrow::Stake;
 use self::settings::Winner;
 pub use self::terms::{Addition, Moment, Side};
 use crate::commit::knowledge::{LATEST, Standing};
-use crate::row::cell::{Author, Body, Cell, Kind, Step, VERSION_OVERHEAD, Version};
+use crate::locks::mode::Mode;
+use crate::row::cell::{Author, Body, Cell, Kind, Locker, Step, VERSION_OVERHEAD, Version};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::own::Boundaries;
 use crate::row::tidy::Litter;
@@ -148,15 +149,21 @@ impl<'c> Cell<'c> {
     }
 
     /// Whether a lock, or a waiter for one, may be in the way of an addition. The cell must be tidy.
-    pub fn bars_addition_by(&self, xid: Xid) -> bool {
+    pub fn bars_addition_by(&self, xid: Xid, has_turn: bool) -> bool {
         // A waiter would starve if additions could pass it, unless it is waiting for this one anyway.
-        let may_pass = || self.adders().any(|adder| adder == xid);
+        let may_pass = || has_turn || self.adders().any(|adder| adder == xid);
         let mut rivals = self.lockers.iter().filter(|it| it.mode.bars_additions());
         self.writers().next().is_some()
             || rivals.any(|it| match it.waiting {
                 true => !may_pass() && !planted!("rule-25-addition-passes-a-waiter"),
                 false => !planted!("rule-25-addition-passes-a-lock"),
             })
+    }
+
+    /// For a line in which nobody waits to lock the row, so that additions need not join it.
+    pub fn leave_line_to_additions(&mut self, line: Xid) {
+        self.lockers.retain(|it| !it.waiting);
+        self.lockers.push(Locker::sign(line, Mode::ADDITION));
     }
 
     /// Makes the addition, or changes nothing. To repeat it does nothing more. No lock may be in its way.

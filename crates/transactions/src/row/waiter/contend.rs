@@ -178,8 +178,7 @@ impl<'a> Waiter<'a> {
         match place.word() {
             // Nobody waits to lock the row, so additions may be posted again.
             Some(Word::Go(turn)) if mode == Mode::ADDITION && turn.may_be_passed => {
-                cell.lockers.retain(|it| !it.waiting);
-                cell.lockers.push(Locker::sign(place.line, Mode::ADDITION));
+                cell.leave_line_to_additions(place.line);
                 cell.let_pipelines_pass(turn.tempo == Tempo::Brisk);
                 Ok(None)
             }

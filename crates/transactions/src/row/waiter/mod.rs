@@ -30,6 +30,9 @@ const MAX_SPINS: u8 = 8;
 const MAX_STEPS_ASIDE: u8 = 8;
 /// A transaction that a whole line is waiting for counts as this much older in any other line.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// The same for a pipeline that holds any row. Lines form behind it while it waits, and their heads wait in turn,
+/// so a convoy ends only if the holders go first (journal/convoys.md).
+const HEAD_START_OF_A_PIPELINE: Duration = Duration::from_secs(2);
 
 /// What a waiter must wait for before it visits the leaf again.
 #[derive(Clone, Copy)]
@@ -113,6 +116,9 @@ impl<'a> Waiter<'a> {
             if leaves.leads_queue {
                 since = since - HEAD_START;
             }
+            if leaves.has_locked && leaves.is_dashing() {
+                since = since - HEAD_START_OF_A_PIPELINE;
+            }
         }
         let want = Want { mode: who.request.mode, passes, is_dashing: leaves.is_dashing() };
         self.place = Some(who.node.join_line(line, who.session(), want, since));
@@ -121,10 +127,9 @@ impl<'a> Waiter<'a> {
     /// Call it before the first visit. It joins the row's line, and says so, if it has a hint of one and
     /// a visit would only tell it to.
     pub fn joins_unseen(&mut self, who: &Requester<'a>) -> bool {
-        let Request { tree, key, expects, mode, wait, .. } = who.request;
+        let Request { tree, key, expects, mode, wait, offer, .. } = who.request;
         if (expects, wait) == (Expects::Row, Wait::Block)
-            && mode.conflicts_with(mode)
-            && !who.leaves().is_dashing()
+            && (offer.is_some() || mode.conflicts_with(mode) && !who.leaves().is_dashing())
             && let Some(line) = who.node.lines.hints.line_of(tree, key)
             && !who.node.standing(line, LATEST).has_let_go()
             && who.transaction.isolation() == Isolation::ReadCommitted

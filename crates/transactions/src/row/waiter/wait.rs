@@ -9,9 +9,11 @@ use crate::commit::knowledge::LATEST;
 use crate::commit::status::Inquiry;
 use crate::locks::deadlock::Party;
 use crate::locks::line::Word;
-use crate::locks::line::order::{Tempo, Turn};
+use crate::locks::line::order::{Taker, Tempo, Turn};
 use crate::locks::mode::Mode;
 use crate::peers::{Answer, Question};
+use crate::posts::Pass;
+use crate::posts::offer::InTurn;
 use crate::row::request::{Expects, Request};
 use crate::row::requester::Requester;
 use crate::row::waiter::{Obstacle, Waiter};
@@ -57,6 +59,29 @@ impl Waiter<'_> {
                 Ok(())
             }
         }
+    }
+
+    /// Call it after a wait. Says whether it has made its addition by a post. If each node's waiters fetched the
+    /// leaf instead, a line of additions would move far slower than they come (journal/convoys.md).
+    pub async fn post_in_turn(&mut self, who: &mut Requester<'_>) -> Result<bool> {
+        while let Some(offer) = who.request.offer
+            && let Some((line, turn)) = self.place.as_ref().map(|it| it.line).zip(self.turn())
+        {
+            let pass = Pass { line, has_locker: !turn.may_be_passed, mark: who.request.snapshot };
+            match Box::pin(offer.post_in_turn(pass)).await? {
+                InTurn::Made => {
+                    let (xid, is_dashing) = (who.transaction.xid()?, who.leaves().is_dashing());
+                    let place = self.place.take().expect("it has had a turn");
+                    place.leave_with_lock(Taker { xid, mode: Mode::ADDITION, is_dashing });
+                    return Ok(true);
+                }
+                InTurn::Behind(xid, held) => self.wait(who, Obstacle::Rival(xid, held)).await?,
+                InTurn::NotMade => break,
+                // If it has been made, a locker may be waiting for it. A new place passes that one.
+                InTurn::InDoubt => self.place = None,
+            }
+        }
+        Ok(false)
     }
 
     async fn prepare_to_sleep(&mut self, who: &mut Requester<'_>) -> Result<()> {
