@@ -110,6 +110,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Splitting the session](session-split.md)
 - [Resuming a session on another node](resuming.md)
 - [The proxy](proxy.md)
+- [Trunks: many sessions on one connection](trunks.md)
 - [The locks of a proxy whose machine is gone](vanished-proxies.md)
 - [Connections that have not proved themselves](strangers.md)
 - [Overload ends by itself](the-door.md)

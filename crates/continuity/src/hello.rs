@@ -39,13 +39,19 @@ pub enum Hello {
     /// otherwise a probe every 100 ms. It goes on for as long as it would wait for a log-in, and then
     /// while it has sessions with this key.
     Watch(PublicKey),
+    /// It needs no other parameter, and goes only to a node that has [offered](crate::FromNode::Trunks) it.
+    /// The node sends a challenge, which the proxy answers with a claim that has no ticket. Then both send
+    /// only [`Frame`](crate::Frame)s. Each channel begins with a startup packet or a cancel request. It gets no
+    /// challenge, and a claim on it needs no proof, but must have a ticket for this key.
+    Trunk(PublicKey),
 }
 
 impl Hello {
-    /// Whether the proxy that sent this value can read the messages of level 3.
+    /// Whether both this process and the proxy that sent this value have level 3.
     pub fn is_of_third_level(value: &str) -> bool {
         let levels = |bytes: Vec<u8>| crate::decode::<(Levels, Blob<'_>)>(&bytes).map(|it| it.0);
-        BASE64.decode(value).ok().and_then(levels).is_some_and(|it| it.newest >= Level::THIRD)
+        let theirs = BASE64.decode(value).ok().and_then(levels);
+        theirs.is_some_and(|it| it.newest.min(Levels::ours().newest) >= Level::THIRD)
     }
 
     /// `None` if it is malformed. The error is worded for the proxy, which has no level in common with

@@ -21,6 +21,13 @@
 //!    then runs anything.** So the proxy may resume whenever it likes, and a false suspicion is
 //!    harmless.
 //!
+//! From level 3 on, those connections are channels of a few *trunks* ([`Hello::Trunk`], [`Frame`]):
+//!
+//! 6. **A channel is sent no more than its credit, which comes back only as its bytes are read.** So each end
+//!    can always take in all of a trunk, in bounded memory, and a channel that is not read holds up no other.
+//! 7. **A trunk's end is the end of each of its channels,** to which rule 4 applies. No channel outlives its
+//!    trunk, and none learns more from the loss than a connection would.
+//!
 //! `baton finalize` knows of no proxies, so these messages are written at the newest level that the proxy
 //! and the node share. What the proxy only keeps for the next node is written at the view's.
 //!
@@ -33,7 +40,8 @@ mod messages;
 pub use hello::{Hello, OPTION, PLAIN};
 pub use key::{Challenge, ProxyKey, PublicKey};
 pub use messages::{
-    Blob, Claim, Entry, FromNode, FromProxy, Gap, Mobility, Node, Note, Resume, Seat, Shares, View,
+    Blob, Claim, Entry, Frame, FromNode, FromProxy, Gap, Mobility, Node, Note, Resume, Seat,
+    Shares, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +66,10 @@ pub const MAX_LEAD_BYTES: usize = 2 * MAX_KEPT_BYTES;
 pub const MAX_STATE_BYTES: usize = 4 << 20;
 /// The longest body of a [`Note`] or a [`Resume`]. All other messages are far shorter.
 pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_STATE_BYTES + (64 << 10);
+/// What each end of a channel may send before any of it has been read, apart from loans.
+pub const CREDIT_BYTES: usize = 32 << 10;
+/// The same with all of its loans.
+pub const MAX_CREDIT_BYTES: usize = 512 << 10;
 
 /// Appends a whole message, with its type and its length.
 pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {

@@ -40,6 +40,33 @@ pub enum FromNode<'a> {
     Voucher(#[serde(borrow)] Blob<'a>),
     /// For a watcher of level 3, whenever they change.
     Shares(Shares),
+    /// For a watcher of level 3, before any view: the node takes trunks, and has so many workers for sessions.
+    Trunks(u16),
+}
+
+/// What a trunk carries. A *channel* stands for a connection, and has a number that the trunk never uses again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    /// Only the proxy opens channels. Each end may then send [`CREDIT_BYTES`](crate::CREDIT_BYTES).
+    Open(u64),
+    Data(u64, #[serde(borrow)] Blob<'a>),
+    /// The other end may send so many bytes more, for those that have been `read`, and as a `loan`.
+    Credit {
+        channel: u64,
+        read: u32,
+        loan: u32,
+    },
+    /// The sender has run out of credit, and would take a loan.
+    Starved(u64),
+    /// The sender gives up so much of its credit, against its loans.
+    Repay(u64, u32),
+    /// No more data will come.
+    Finish(u64),
+    /// Nor will any be read. Frames that cross this one are ignored.
+    Close(u64),
+    /// From the proxy, to be answered at once. The node is to leave this long between its writes from now on.
+    Ping(Duration),
+    Pong,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

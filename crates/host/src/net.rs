@@ -125,6 +125,11 @@ pub struct Silence {
 pub struct TcpStream(Arc<dyn Stream>);
 
 impl TcpStream {
+    /// One that is carried by another connection, and behaves as if it had its own.
+    pub fn carried(stream: impl Stream + 'static) -> Self {
+        Self(Arc::new(stream))
+    }
+
     /// Writes what fits, from any thread. Fails with `WouldBlock` if nothing does.
     pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
         self.0.try_write(bytes)
@@ -169,7 +174,12 @@ impl TcpStream {
     /// Promises that only this worker will wait on the connection, which then never needs a second
     /// file. Call this before the first read.
     pub fn confine(&self) {
-        self.0.confine();
+        self.0.confine(true);
+    }
+
+    /// Takes that promise back. Call this while no task waits to write.
+    pub fn unconfine(&self) {
+        self.0.confine(false);
     }
 
     /// Ends both directions for all clones. What was already written is still sent.

@@ -1,4 +1,4 @@
-//! What a platform provides. Only the simulator has a reason to look here.
+//! What a platform provides. Only the simulator has a reason to look here, and whoever makes a [`Stream`].
 
 use std::io;
 use std::net::{Shutdown, SocketAddr};
@@ -88,7 +88,7 @@ pub trait Stream: Send + Sync {
     fn has_unacknowledged(&self) -> bool {
         false
     }
-    fn confine(&self) {}
+    fn confine(&self, _: bool) {}
     fn local_addr(&self) -> SocketAddr;
     fn peer_addr(&self) -> SocketAddr;
 }

@@ -24,4 +24,5 @@ pub use finalize::{FinalizeError, Finalized, finalize, finalize_patiently};
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};
 pub use operator::{OverrideError, connect_operator, force_eviction};
+pub use pace::Congestion;
 pub use protocol::{EndReason, Sickness, Timing, view_without};

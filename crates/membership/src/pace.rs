@@ -33,7 +33,7 @@ const FALL: u32 = 16;
 const SPAN: u32 = 1000;
 
 #[derive(Default)]
-pub(crate) struct Congestion {
+pub struct Congestion {
     links: BTreeMap<LifeId, RoundTrips>,
     pace: Duration,
     has_queue: bool,

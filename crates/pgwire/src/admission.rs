@@ -15,6 +15,7 @@ use baton_values::{Result, SqlError, sql_error};
 use baton_wire::{Lobby, Stranger};
 use parking_lot::Mutex;
 
+use crate::trunk::Trunked;
 use crate::{Config, Connection};
 
 /// How long a client has to log in while others wait. It must stretch its password in that time.
@@ -31,6 +32,8 @@ const SLOW: Duration = Duration::from_millis(250);
 pub struct Door {
     max_connections: usize,
     lobby: Arc<Lobby>,
+    /// That of trunks' channels, which take no files, and have no queue in the kernel to wait in.
+    side_lobby: Arc<Lobby>,
     log_ins: Arc<Line>,
     desertions: Desertions,
     crowd: Mutex<Crowd>,
@@ -39,6 +42,8 @@ pub struct Door {
 struct Crowd {
     sessions: usize,
     per_worker: Vec<usize>,
+    /// How many trunks there have been.
+    trunks: usize,
 }
 
 /// One connection's place, given up on drop.
@@ -50,30 +55,54 @@ pub struct Pass {
     /// When its log-in began, and its place if that was in a storm.
     began: Option<Instant>,
     place: Option<Place>,
+    trunk: Option<Arc<TrunkPass>>,
+}
+
+/// A trunk's place. Anybody can make one, so it is a stranger whenever it carries no session.
+pub(crate) struct TrunkPass {
+    door: Arc<Door>,
+    pub worker: usize,
+    socket: TcpStream,
+    caller: Trunked,
+    riders: Mutex<Riders>,
+}
+
+struct Riders {
+    strangers: usize,
+    sessions: usize,
+    /// The trunk's own place in the lobby, and since when.
+    stranger: Option<(Stranger, Instant)>,
 }
 
 impl Door {
     pub fn new(config: &Config) -> Self {
+        let per_worker = vec![0; baton_host::workers()];
         Self {
             max_connections: config.max_connections,
             lobby: Lobby::with_room("sql", config.max_strangers, FAIR_TIME),
+            side_lobby: Lobby::with_room("sql", config.max_strangers, FAIR_TIME),
             log_ins: Line::new(SLOW),
             desertions: Desertions::default(),
-            crowd: Mutex::new(Crowd { sessions: 0, per_worker: vec![0; baton_host::workers()] }),
+            crowd: Mutex::new(Crowd { sessions: 0, per_worker, trunks: 0 }),
         }
     }
 
-    /// Gives the next connection to the worker that has the fewest.
     pub async fn admit(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Pass) {
         let (socket, stranger) = self.lobby.admit(listener).await;
+        (socket, self.pass(stranger, None))
+    }
+
+    /// Gives a connection to the worker that has the fewest, and if possible to that of its trunk.
+    fn pass(self: &Arc<Self>, stranger: Stranger, trunk: Option<Arc<TrunkPass>>) -> Pass {
         let mut crowd = self.crowd.lock();
-        let workers = baton_host::workers_for_clients();
-        let worker = workers.min_by_key(|&worker| crowd.per_worker[worker]).expect("a worker");
+        let near = trunk.as_ref().map(|it| it.worker);
+        let load = |&worker: &usize| (crowd.per_worker[worker], Some(worker) != near);
+        let worker = baton_host::workers_for_clients().min_by_key(load).expect("a worker");
+        let worker =
+            near.filter(|_| std::path::Path::new("/tmp/trunks-near").exists()).unwrap_or(worker);
         crowd.per_worker[worker] += 1;
-        (
-            socket,
-            Pass { door: self.clone(), worker, stranger: Some(stranger), began: None, place: None },
-        )
+        let (door, stranger) = (self.clone(), Some(stranger));
+        Pass { door, worker, stranger, began: None, place: None, trunk }
     }
 
     fn is_stormy(&self) -> bool {
@@ -81,9 +110,58 @@ impl Door {
     }
 }
 
+impl TrunkPass {
+    /// `None` if there is no room, and the proxy must try again. There always is for one, so that strangers
+    /// keep no proxy out.
+    pub fn admit(self: &Arc<Self>, channel: &TcpStream) -> Option<Pass> {
+        let (lobby, mut riders) = (&self.door.side_lobby, self.riders.lock());
+        let squeeze_in = || (riders.strangers == 0).then(|| lobby.squeeze_in(channel));
+        let stranger = lobby.try_enter(channel).or_else(squeeze_in)?;
+        riders.strangers += 1;
+        drop(riders);
+        Some(self.door.pass(stranger, Some(self.clone())))
+    }
+
+    pub fn time_as_stranger(&self) -> Duration {
+        self.riders.lock().stranger.as_ref().map_or(Duration::ZERO, |it| it.1.elapsed())
+    }
+
+    fn seat_rider(&self) {
+        let riders = &mut *self.riders.lock();
+        (riders.strangers, riders.sessions) = (riders.strangers - 1, riders.sessions + 1);
+        riders.stranger = None;
+    }
+
+    fn lose_rider(&self, was_seated: bool) {
+        let riders = &mut *self.riders.lock();
+        *if was_seated { &mut riders.sessions } else { &mut riders.strangers } -= 1;
+        if was_seated && riders.sessions == 0 {
+            riders.stranger = Some((self.door.lobby.enter(&self.socket), baton_host::now()));
+        }
+    }
+}
+
 impl Pass {
     pub fn worker(&self) -> usize {
         self.worker
+    }
+
+    /// The caller of the trunk, if this is for one of its channels.
+    pub(crate) fn trunk(&self) -> Option<Trunked> {
+        self.trunk.as_ref().map(|it| it.caller)
+    }
+
+    /// Trunks are dealt out to the workers in turn.
+    pub(crate) fn for_trunk(self, socket: TcpStream, caller: Trunked) -> Arc<TrunkPass> {
+        let door = self.door.clone();
+        drop(self);
+        let (mut crowd, workers) = (door.crowd.lock(), baton_host::workers_for_clients());
+        let worker = workers.start + crowd.trunks % workers.len();
+        crowd.trunks += 1;
+        drop(crowd);
+        let stranger = Some((door.lobby.enter(&socket), baton_host::now()));
+        let riders = Mutex::new(Riders { strangers: 0, sessions: 0, stranger });
+        Arc::new(TrunkPass { door, worker, socket, caller, riders })
     }
 
     /// Waits until this stranger may log in.
@@ -142,6 +220,7 @@ impl Pass {
         crowd.sessions += 1;
         drop(crowd);
         self.stranger = None;
+        self.trunk.iter().for_each(|trunk| trunk.seat_rider());
         self.end_turn();
         Ok(())
     }
@@ -161,6 +240,7 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
+        self.trunk.iter().for_each(|trunk| trunk.lose_rider(self.stranger.is_none()));
         let mut crowd = self.door.crowd.lock();
         crowd.per_worker[self.worker] -= 1;
         crowd.sessions -= usize::from(self.stranger.is_none());

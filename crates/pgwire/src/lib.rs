@@ -22,6 +22,7 @@ mod scram;
 pub mod scram_client;
 mod tls;
 mod tls_client;
+mod trunk;
 mod watch;
 mod watchers;
 
@@ -41,6 +42,7 @@ pub use crate::opening::{Arrival, NoSession, Reception, Startup};
 pub use crate::rules::{LoginRules, RulesError};
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
+pub use crate::trunk::{Loans, Pacer, Trunk};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;
@@ -124,10 +126,11 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     let Login { engine, watchers, .. } = &*login;
     let session = match caller {
         Caller::Client(session) => session,
-        Caller::Watcher(key, reads_shares) => {
+        Caller::Watcher(key, is_third) => {
             let stream = connection.into_stream().0;
-            return Box::pin(watchers.serve(engine, key, reads_shares, &socket, stream)).await;
+            return Box::pin(watchers.serve(engine, key, is_third, &socket, stream)).await;
         }
+        Caller::Trunk(caller) => return trunk::accept(socket, connection, caller, pass, login),
     };
     // It is asked for now, so that it also holds if the process is killed during a commit.
     socket.reset_on_close(true);

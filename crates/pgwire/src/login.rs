@@ -16,8 +16,9 @@ use crate::connection::{Connection, Proxied};
 use crate::decode::{Body, violation};
 use crate::encode::{self, Authentication};
 use crate::opening::{Arrival, NoSession, Reception, Startup};
-use crate::proxies::Tickets;
+use crate::proxies::{self, Claimant, Tickets};
 use crate::rules::{Applicant, Demand};
+use crate::trunk::{Loans, Trunked};
 use crate::watchers::Watchers;
 use crate::{Config, LoginRules, ProxyCertificates, scram};
 
@@ -26,7 +27,8 @@ const LONGEST_NAME: usize = 63;
 pub struct Login {
     pub engine: Arc<Engine>,
     pub watchers: Watchers,
-    reception: Reception,
+    pub loans: Loans,
+    pub reception: Reception,
     /// See [`Config::decoy_key`].
     decoy_key: String,
     tickets: Tickets,
@@ -39,8 +41,9 @@ pub struct Login {
 pub enum Caller {
     Client(Session),
     /// A proxy that follows the cluster's views.
-    /// With whether it can read shares.
+    /// With whether both ends have level 3.
     Watcher(PublicKey, bool),
+    Trunk(Trunked),
 }
 
 impl Login {
@@ -50,8 +53,8 @@ impl Login {
         let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random).into());
         let (proxies, watchers) = (config.proxies.clone(), Watchers::new(config.login_timeout));
         let (rules, brake) = (config.rules.clone(), Brake::new(decoy_key.clone()));
-        let reception = Reception::new(config);
-        Self { engine, watchers, reception, decoy_key, tickets, proxies, rules, brake }
+        let (reception, loans) = (Reception::new(config), Loans::default());
+        Self { engine, watchers, loans, reception, decoy_key, tickets, proxies, rules, brake }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Caller)> {
@@ -84,17 +87,21 @@ impl Login {
         attempt: &mut Attempt,
     ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
-        let reads_shares = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
+        let is_third = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
         let hello = hello.map(|(_, value)| read_hello(&value));
         attempt.via = hello.as_ref().map(|_| peer);
         let own = startup.end_point().map(<[u8]>::to_vec);
+        let claimant = match pass.trunk() {
+            Some(trunk) => Claimant::OnTrunk(trunk.key),
+            None => Claimant::Shown(own.as_deref().unwrap_or_default()),
+        };
         let (proxy, client, end_point, nonce) = match hello.transpose()? {
             None => (None, Some(peer), own, random()),
             Some(Hello::LogIn { key, has_voucher, client, end_point }) => {
                 // If the proxy's word were enough, anyone in the middle could call itself one.
                 let is_known = |it: &Vec<u8>| Some(it) == own.as_ref() || self.proxies.has(it);
                 let (key, nonce) = if has_voucher {
-                    self.tickets.redeem(connection, own.as_deref().unwrap_or_default()).await?
+                    self.tickets.redeem(connection, claimant).await?
                 } else {
                     let nonce = random();
                     self.tickets.vouch(connection, key, nonce);
@@ -103,11 +110,19 @@ impl Login {
                 (Some(key), client, end_point.filter(is_known), nonce)
             }
             Some(Hello::Resume) => {
-                let own = own.unwrap_or_default();
-                let resumed = self.tickets.resume(&self.engine, connection, &own, pass).await;
+                let resumed = self.tickets.resume(&self.engine, connection, claimant, pass).await;
                 return resumed.map(Caller::Client);
             }
-            Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key, reads_shares)),
+            Some(Hello::Watch(_) | Hello::Trunk(_)) if pass.trunk().is_some() => {
+                return Err(violation("a channel can be neither a watch nor a trunk").into());
+            }
+            Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key, is_third)),
+            Some(Hello::Trunk(key)) => {
+                proxies::hear_proof(connection, key, own.as_deref().unwrap_or_default()).await?;
+                let (uses_tls, shown) =
+                    (startup.certificate.is_some(), startup.shown.map(|it| *it));
+                return Ok(Caller::Trunk(Trunked { key, uses_tls, shown }));
+            }
         };
         attempt.client = client;
         let applicant = applicant(&mut startup, peer, client.filter(|_| proxy.is_some()));

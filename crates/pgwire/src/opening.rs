@@ -1,13 +1,17 @@
 //! What precedes a log-in, on a node and on a proxy alike: TLS, and the first packet behind it.
 
+use std::time::Duration;
+
 use baton_host::TcpStream;
 use baton_sql::{CancelKey, Disconnected};
 use baton_values::{SqlError, SqlState, sql_error};
+use ring::digest::Digest;
 
 use crate::admission::Pass;
 use crate::connection::Connection;
 use crate::decode::{self, Body, Opening, violation};
 use crate::handshake::Handshakes;
+use crate::trunk::Trunked;
 use crate::{Certificate, Config, encode};
 
 /// The prefix of startup parameters that ask for extensions of the protocol.
@@ -34,7 +38,9 @@ pub struct Startup {
     pub certificate: Option<Certificate>,
     /// See [`Applicant::certified`](crate::rules::Applicant::certified).
     pub(crate) certified: Option<String>,
-    /// Whether the caller has the key of a proxy that the operator has listed.
+    /// The `tls-server-end-point` of the caller's own certificate.
+    pub(crate) shown: Option<Box<Digest>>,
+    /// Whether that is one of a proxy that the operator has listed.
     pub(crate) is_listed_proxy: bool,
 }
 
@@ -70,6 +76,10 @@ impl Reception {
         self.config.tls.as_ref()
     }
 
+    pub(crate) fn login_timeout(&self) -> Duration {
+        self.config.login_timeout
+    }
+
     /// Finds what the caller has come for, and has `log_in` see to it, all within the time for a
     /// log-in. If that makes no session, the caller is told why, and its connection is closed.
     pub async fn run<T>(
@@ -80,7 +90,7 @@ impl Reception {
     ) -> Option<(Connection, T)> {
         let mut connection = Connection::new(socket.clone());
         let attempt = async {
-            let arrival = self.greet(&mut connection, socket).await?;
+            let arrival = self.greet(&mut connection, socket, pass.trunk()).await?;
             log_in(&mut connection, arrival, pass).await
         };
         match baton_host::timeout(self.config.login_timeout, attempt).await.ok()? {
@@ -102,8 +112,12 @@ impl Reception {
         &self,
         connection: &mut Connection,
         socket: &TcpStream,
+        trunk: Option<Trunked>,
     ) -> Result<Arrival, NoSession> {
-        let (mut asked_for_gss, mut asked_for_tls, mut tls) = (false, false, None);
+        let current = || self.config.tls.as_ref().map(|tls| tls.current());
+        // A channel has the encryption of its trunk.
+        let (mut asked_for_gss, mut asked_for_tls) = (trunk.is_some(), trunk.is_some());
+        let mut tls = trunk.filter(|it| it.uses_tls).and_then(|_| current());
         let Config { authorities, rules, proxies, .. } = &self.config;
         let mut shown = Vec::new();
         let (minor_version, parameters) = loop {
@@ -118,8 +132,7 @@ impl Reception {
                     answer(connection, b'N').await?;
                 }
                 Opening::Tls if !asked_for_tls => {
-                    (asked_for_tls, tls) =
-                        (true, self.config.tls.as_ref().map(|tls| tls.current()));
+                    (asked_for_tls, tls) = (true, current());
                     answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
                     if let Some(tls) = &tls {
                         let asks = authorities.are_set() || rules.are_set();
@@ -138,11 +151,13 @@ impl Reception {
             Err(error.with_hint("Connect with sslmode=require."))?;
         }
         let end_point = shown.first().and_then(|own| crate::end_point_of(own));
+        let end_point = trunk.map_or(end_point, |it| it.shown);
         Ok(Arrival::Startup(Startup {
             minor_version,
             parameters,
             certificate: tls,
             certified: authorities.certified(&shown),
+            shown: end_point.map(Box::new),
             is_listed_proxy: end_point.is_some_and(|it| proxies.has(it.as_ref())),
         }))
     }

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_continuity::{Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, PublicKey};
+use baton_continuity::{
+    Blob, Challenge, Claim, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, PublicKey,
+};
+use baton_host::planted;
 use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
 use baton_values::{SqlState, sql_error};
 use baton_wire::Secret;
@@ -22,6 +25,15 @@ enum Subject {
     Session(Identity),
     /// One that is half done, with the node's part of its nonce.
     LogIn([u8; 18]),
+}
+
+/// How a proxy shows that it has the key that a ticket names.
+#[derive(Clone, Copy)]
+pub enum Claimant<'c> {
+    /// It must answer a challenge, for the certificate with this end point.
+    Shown(&'c [u8]),
+    /// It has proved this key for its whole trunk.
+    OnTrunk(PublicKey),
 }
 
 fn invalid_claim() -> NoSession {
@@ -44,9 +56,9 @@ impl Tickets {
     pub async fn redeem(
         &self,
         connection: &mut Connection,
-        end_point: &[u8],
+        claimant: Claimant<'_>,
     ) -> Result<(PublicKey, [u8; 18]), NoSession> {
-        match self.hear_claim(connection, end_point).await? {
+        match self.hear_claim(connection, claimant).await? {
             (key, Subject::LogIn(nonce), _) => Ok((key, nonce)),
             _ => Err(invalid_claim()),
         }
@@ -56,30 +68,33 @@ impl Tickets {
     async fn hear_claim(
         &self,
         connection: &mut Connection,
-        end_point: &[u8],
+        claimant: Claimant<'_>,
     ) -> Result<(PublicKey, Subject, Vec<u8>), NoSession> {
-        let challenge = Challenge::generate();
-        send(connection, &FromNode::Challenge(challenge)).await?;
+        let challenge = match claimant {
+            Claimant::Shown(_) => Some(challenge(connection).await?),
+            Claimant::OnTrunk(_) => None,
+        };
         let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
-        let Some(FromProxy::Claim(claim)) = baton_continuity::decode(&body.0) else {
-            return Err(violation("expected a proxy's claim to a session").into());
+        let claim = read_claim(&body)?;
+        let is_held = |key: &PublicKey| match claimant {
+            Claimant::Shown(own) => challenge.is_some_and(|it| key.accepts(claim.proof.0, it, own)),
+            Claimant::OnTrunk(proved) => proved == *key || planted!("trunk-takes-any-ticket"),
         };
         (self.0.open::<(PublicKey, Subject)>(&mut claim.ticket.0.to_vec()))
-            .filter(|(key, _)| key.accepts(claim.proof.0, challenge, end_point))
+            .filter(|(key, _)| is_held(key))
             .map(|(key, subject)| (key, subject, claim.ticket.0.to_vec()))
             .ok_or_else(invalid_claim)
     }
 
-    /// `end_point` is that of the certificate which the proxy was shown.
     pub async fn resume(
         &self,
         engine: &Arc<Engine>,
         connection: &mut Connection,
-        end_point: &[u8],
+        claimant: Claimant<'_>,
         pass: &mut Pass,
     ) -> Result<Session, NoSession> {
         let (key, Subject::Session(identity), ticket) =
-            self.hear_claim(connection, end_point).await?
+            self.hear_claim(connection, claimant).await?
         else {
             return Err(invalid_claim());
         };
@@ -109,9 +124,30 @@ impl Tickets {
     }
 }
 
-async fn send(connection: &mut Connection, message: &FromNode<'_>) -> Result<(), NoSession> {
-    baton_continuity::encode(message, &mut connection.output);
-    Ok(connection.flush().await?)
+/// Fails unless the caller has `key`. `end_point` is that of the certificate which it was shown.
+pub async fn hear_proof(
+    connection: &mut Connection,
+    key: PublicKey,
+    end_point: &[u8],
+) -> Result<(), NoSession> {
+    let challenge = challenge(connection).await?;
+    let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
+    let is_proved = key.accepts(read_claim(&body)?.proof.0, challenge, end_point);
+    is_proved.then_some(()).ok_or_else(invalid_claim)
+}
+
+async fn challenge(connection: &mut Connection) -> Result<Challenge, NoSession> {
+    let challenge = Challenge::generate();
+    baton_continuity::encode(&FromNode::Challenge(challenge), &mut connection.output);
+    connection.flush().await?;
+    Ok(challenge)
+}
+
+fn read_claim(body: &Body) -> Result<Claim<'_>, NoSession> {
+    match baton_continuity::decode(&body.0) {
+        Some(FromProxy::Claim(claim)) => Ok(claim),
+        _ => Err(violation("expected a proxy's claim to a session").into()),
+    }
 }
 
 async fn receive(connection: &mut Connection, longest: usize) -> Result<Body, NoSession> {

@@ -126,6 +126,13 @@ impl ProxyCertificates {
     }
 }
 
+/// Whether the two are clones.
+impl PartialEq for Certificate {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.certified, &other.certified)
+    }
+}
+
 impl Certificate {
     /// The same certificate, for a port that speaks something else.
     #[must_use]

@@ -5,7 +5,7 @@
 //!
 //! A watch can also fail by itself, so its failure only starts an inquiry: the kernel probes each session's
 //! own connection every second. A machine that has restarted resets those, and a living one acknowledges
-//! them. If all are silent, the sessions end as soon as somebody wants one of their locks. Until then they
+//! them. Sessions on a trunk have that for their connection, and it is probed once for all. If all are silent, the sessions end as soon as somebody wants one of their locks. Until then they
 //! do no harm, and the proxy may only be cut off for a while. A mistake costs `40001`, since it resumes them.
 
 use std::collections::BTreeMap;
@@ -83,7 +83,7 @@ impl Watchers {
         &self,
         engine: &Engine,
         key: PublicKey,
-        reads_shares: bool,
+        is_third_level: bool,
         socket: &TcpStream,
         stream: Box<dyn Stream>,
     ) {
@@ -91,8 +91,8 @@ impl Watchers {
         self.with(key, |proxy| proxy.watches += 1);
         let (began, has_sessions) = (baton_host::now(), |it: &mut Proxy| !it.sessions.is_empty());
         let goes_on = || began.elapsed() < self.limit || self.with(key, has_sessions);
-        let shares = || reads_shares.then(|| engine.shares(self.with(key, has_sessions)));
-        let end = push_views(engine, stream, shares, goes_on).await;
+        let shares = || is_third_level.then(|| engine.shares(self.with(key, has_sessions)));
+        let end = push_views(engine, stream, is_third_level, shares, goes_on).await;
         self.with(key, |proxy| proxy.watches -= 1);
         if let Err(error) = end
             && !planted!("proxy-vanishes-unnoticed")
@@ -167,11 +167,17 @@ impl Proxy {
 async fn push_views(
     engine: &Engine,
     mut stream: Box<dyn Stream>,
+    offers_trunks: bool,
     shares: impl Fn() -> Option<Shares>,
     goes_on: impl Fn() -> bool,
 ) -> io::Result<()> {
     let mut told: Option<View> = None;
     let mut told_shares = Shares::default();
+    let mut message = Vec::new();
+    if offers_trunks {
+        let workers = baton_host::workers_for_clients().len() as u16;
+        baton_continuity::encode(&FromNode::Trunks(workers), &mut message);
+    }
     while goes_on() {
         let life = engine.life();
         let now = match &life {
@@ -194,13 +200,12 @@ async fn push_views(
             None => told.clone().map(|last| View { serving: None, ..last }),
         };
         let news = now.clone().filter(|_| now != told);
-        let mut message = Vec::new();
         baton_continuity::encode(&news.map_or(FromNode::Probe, FromNode::View), &mut message);
         if let Some(shares) = shares().filter(|it| *it != told_shares) {
             told_shares = shares.clone();
             baton_continuity::encode(&FromNode::Shares(shares), &mut message);
         }
-        stream.write_all(&message).await?;
+        stream.write_all(&std::mem::take(&mut message)).await?;
         stream.flush().await?;
         match life.zip(now.as_ref()) {
             Some((life, now)) => {

@@ -92,7 +92,7 @@ pub async fn pass_on(shared: &Shared, key: CancelKey) {
 
 async fn send(shared: &Shared, node: &Node, key: CancelKey) -> io::Result<()> {
     let (mut link, mut request) =
-        (Link::dial(&node.address, &shared.trust).await?, BytesMut::new());
+        (Link::open(shared, node, || shared.trust.clone()).await?, BytesMut::new());
     frontend::cancel_request(key.pid, key.secret, &mut request);
     link.send(&request).await?;
     let _closed = link.fill().await;

@@ -52,11 +52,13 @@ fn metrics(shared: &Shared) -> String {
     let (Shared { counts, budget, targets, .. }, nodes) = (shared, shared.nodes.all());
     let open = nodes.iter().filter(|node| node.is_open()).count();
     let spares: usize = nodes.iter().map(|node| node.spares.len()).sum();
+    let trunks: usize = nodes.iter().map(|node| node.trunks.all().len()).sum();
     let mut text = Exposition::default();
     for (name, help, value) in [
         ("proxy_sessions", "Connected clients", targets.len() as u64),
         ("proxy_nodes", "Nodes that take sessions", open as u64),
-        ("proxy_spare_connections", "Connections that are ready for a failover", spares as u64),
+        ("proxy_trunks", "Connections to nodes that sessions share", trunks as u64),
+        ("proxy_spare_connections", "Connections for a failover to nodes of 0.8.0", spares as u64),
         ("proxy_kept_bytes", "The part of --memory that is in use", budget.used() as u64),
         ("proxy_moves_total", "Sessions that left a node by plan", counts.moves.get()),
         ("proxy_losses_total", "Sessions that lost their node", counts.losses.get()),

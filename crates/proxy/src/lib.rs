@@ -1,11 +1,12 @@
 //! One address for clients, whose connections outlast their nodes. See `docs/proxy.md`.
 //!
 //! The proxy runs no SQL, and holds neither the cluster's secret nor any password. Each client has
-//! one connection to a node, which keeps the proxy told of all that another node would need to carry
+//! one link to a node, which keeps the proxy told of all that another node would need to carry
 //! on. `baton-continuity` has that protocol and its rules.
 //!
 //! - `session` keeps those rules for one client, without I/O, and `relay` is the task around it.
 //! - `watch` listens to the nodes, `paths` tests the quiet ones, and `nodes` decides from that where sessions belong.
+//! - A `link` is a channel of one of the node's `trunks`. A node of 0.8.0 has none, and gets `spares` instead.
 
 mod budget;
 mod cancel;
@@ -22,6 +23,7 @@ mod resets;
 mod session;
 mod shares;
 mod spares;
+mod trunks;
 mod trust;
 mod watch;
 
@@ -32,8 +34,8 @@ use std::time::Duration;
 
 use baton_continuity::ProxyKey;
 use baton_host::{Task, TcpListener, spawn_task, timeout};
-use baton_pgwire::Reception;
-use futures::future::{Either, select};
+use baton_pgwire::{Loans, Reception};
+use futures::future::{Either, join_all, select};
 
 use crate::budget::Budget;
 use crate::nodes::{Node, Nodes};
@@ -41,6 +43,8 @@ pub use crate::trust::Trust;
 
 /// The default of [`Config::hold_time`].
 pub const HOLD_SECONDS: u64 = 30;
+/// How long a proxy that stops waits for its last words to its nodes to leave.
+const FLUSH_TIME: Duration = Duration::from_millis(100);
 
 pub struct Config {
     /// The SQL addresses of some nodes, from which the proxy learns of the rest.
@@ -79,6 +83,7 @@ struct Shared {
     hold_time: Duration,
     spreads_sessions: bool,
     budget: Arc<Budget>,
+    loans: Loans,
     most_spares: usize,
     nodes: Nodes,
     clients: clients::Clients,
@@ -122,6 +127,7 @@ impl Proxy {
             hold_time,
             spreads_sessions: config.spreads_sessions,
             budget: Budget::new(memory_bytes),
+            loans: Loans::default(),
             most_spares,
             nodes,
             clients,
@@ -150,7 +156,11 @@ impl Proxy {
     /// whether all were closed within `limit`.
     pub async fn stop(self, limit: Duration) -> bool {
         drop(self.accepting);
-        timeout(limit, self.shared.clients.dismiss(baton_sql::Drain::begin(limit))).await.is_ok()
+        let dismissed = self.shared.clients.dismiss(baton_sql::Drain::begin(limit));
+        let are_closed = timeout(limit, dismissed).await.is_ok();
+        let trunks = Vec::from_iter(self.shared.nodes.all().iter().flat_map(|it| it.trunks.all()));
+        let _or_stuck = timeout(FLUSH_TIME, join_all(trunks.iter().map(|it| it.flush()))).await;
+        are_closed
     }
 }
 

@@ -1,17 +1,19 @@
-//! A connection to a node, until a session takes it over.
+//! A connection to a node or a channel of a trunk, until a session takes it over.
 
 use std::io;
 use std::time::Duration;
 
 use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey};
-use baton_host::{Keepalive, timeout};
+use baton_host::{Keepalive, TcpStream, timeout};
 use baton_pgwire::{Stream, decode};
 use baton_values::SqlState;
 use bytes::{Bytes, BytesMut};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::nodes::Node;
 use crate::trust::{Trust, is_local};
+use crate::{Shared, trunks};
 
 /// After this, another node is tried. A node that is flooded with log-ins takes a while.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -26,15 +28,40 @@ const KEEPALIVE: Keepalive = Keepalive {
 };
 
 pub struct Link {
-    pub stream: Box<dyn Stream + Send>,
+    pub socket: TcpStream,
+    /// It is over `socket`.
+    pub stream: Box<dyn Stream>,
+    pub uses_tls: bool,
     pub input: BytesMut,
-    /// The `tls-server-end-point` of the node's certificate, or nothing.
-    pub end_point: Vec<u8>,
+    /// The `tls-server-end-point` of the node's certificate, or nothing. `None` on a trunk, which has proved
+    /// the proxy's key for all of its channels.
+    pub end_point: Option<Vec<u8>>,
     /// Whether nobody can have stood in for the node.
     pub is_verified: bool,
 }
 
 impl Link {
+    /// A channel if the node takes trunks, and else a connection that is made with `trust`.
+    pub async fn open(
+        shared: &Shared,
+        node: &Node,
+        trust: impl FnOnce() -> Trust,
+    ) -> io::Result<Self> {
+        match node.trunks.are_offered().await {
+            true => trunks::open(shared, node).await,
+            false => Box::pin(Self::dial(&node.address, &trust())).await,
+        }
+    }
+
+    pub fn on_trunk(channel: TcpStream, is_verified: bool) -> Self {
+        Self { end_point: None, ..Self::plain(channel, is_verified) }
+    }
+
+    fn plain(socket: TcpStream, is_verified: bool) -> Self {
+        let (stream, input, end_point) = (Box::new(socket.clone()), BytesMut::new(), Some(vec![]));
+        Self { socket, stream, uses_tls: false, input, end_point, is_verified }
+    }
+
     pub async fn dial(address: &str, trust: &Trust) -> io::Result<Self> {
         timeout(PATIENCE, Self::secure(address, trust)).await?
     }
@@ -48,15 +75,13 @@ impl Link {
         socket.write_all_buf(&mut input).await?;
         match socket.read_u8().await? {
             b'S' => {
-                let (stream, end_point) = trust.connect(address, socket).await?;
+                let (stream, end_point) = trust.connect(address, socket.clone()).await?;
+                let (stream, end_point) = (Box::new(stream), Some(end_point));
                 // Even a local address may be a tunnel's, behind which anybody can show a certificate.
                 let is_verified = trust.verifies();
-                Ok(Self { stream: Box::new(stream), input, end_point, is_verified })
+                Ok(Self { socket, stream, uses_tls: true, input, end_point, is_verified })
             }
-            b'N' if trust.allows_plain(node) => {
-                let (stream, end_point) = (Box::new(socket), Vec::new());
-                Ok(Self { stream, input, end_point, is_verified: is_local(node) })
-            }
+            b'N' if trust.allows_plain(node) => Ok(Self::plain(socket, is_local(node))),
             b'N' => Err(io::Error::other("it does not offer TLS")),
             _ => Err(not_a_node()),
         }
@@ -100,11 +125,12 @@ impl Link {
 
     /// Waits for the node's challenge, and returns the proof for a claim.
     pub async fn answer_challenge(&mut self, key: &ProxyKey) -> io::Result<Vec<u8>> {
+        let Some(end_point) = self.end_point.clone() else { return Ok(Vec::new()) };
         let challenge = self.expect(|message| match message {
             FromNode::Challenge(challenge) => Some(challenge),
             _ => None,
         });
-        Ok(key.prove(challenge.await?, &self.end_point))
+        Ok(key.prove(challenge.await?, &end_point))
     }
 
     /// Gives `take` the next message, which must be one for the proxy that `take` expects.

@@ -10,7 +10,7 @@ use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND, PLAIN};
 use baton_host::{now, rare, timeout_at};
 use baton_model::LifeId;
 use baton_pgwire::encode::{self, Authentication};
-use baton_pgwire::{Connection, NoSession, Startup};
+use baton_pgwire::{Connection, NoSession, Startup, Tls};
 use baton_sql::{CancelKey, is_for_replication};
 use baton_values::{SqlError, SqlState, sql_error};
 use bytes::Bytes;
@@ -100,8 +100,15 @@ pub async fn relay(
 impl Login<'_> {
     async fn try_node(&mut self, node: &Node) -> Result<Admitted, Failure> {
         let shared = self.shared;
-        let trust = shared.trust.showing(shared.reception.tls());
-        let mut link = shared.unless_lost(node, Link::dial(&node.address, &trust)).await?;
+        let trust = || shared.trust.showing(shared.reception.tls().map(Tls::current).as_ref());
+        let link = async {
+            // A stream of changes fills its own packets, and its sender goes by its own connection's state.
+            match is_for_replication(&self.startup.parameters) {
+                true => Box::pin(Link::dial(&node.address, &trust())).await,
+                false => Link::open(shared, node, trust).await,
+            }
+        };
+        let mut link = shared.unless_lost(node, link).await?;
         // Binding would promise the client that nobody is in the middle, on the whole way.
         let end_point = self.startup.end_point().filter(|_| link.is_verified).map(Vec::from);
         let (key, client) = (shared.key.public(), Some(self.address));

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use crate::clients::{Tasks, this_task};
 use crate::shares::{self, Load};
 use crate::spares::Spares;
+use crate::trunks::Trunks;
 
 /// How long a node gets no session after it has failed one.
 const REST: Duration = Duration::from_millis(50);
@@ -56,6 +57,7 @@ pub struct Node {
     /// Where the proxy has reached it.
     pub address: String,
     pub spares: Spares,
+    pub trunks: Trunks,
     /// How many watchers hear it say that it takes sessions.
     witnesses: AtomicUsize,
     rests_until: Mutex<Instant>,
@@ -262,6 +264,7 @@ impl Known {
             tracing::info!(node = %node.id, sessions = node.sessions(), reason, "leaving a node");
             node.is_lost.store(true, SeqCst);
             node.spares.clear();
+            node.trunks.retire();
             node.sessions.wake();
         }
     }
@@ -294,6 +297,7 @@ impl Node {
             database,
             address: address.into(),
             spares: Spares::default(),
+            trunks: Trunks::default(),
             witnesses: 0.into(),
             rests_until: Mutex::default(),
             is_lost: false.into(),

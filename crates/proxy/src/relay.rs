@@ -283,6 +283,7 @@ impl Relay<'_> {
                 self.reply = self.session.is_owed_replies().then(AwaitedMessage::default);
                 if self.session.may_have_locks() {
                     baton_host::hurry();
+                    place.node.trunks.hurry();
                 }
                 return Poll::Pending;
             }

@@ -1,5 +1,6 @@
 //! Connections on which a session can resume, made ahead of a node's death. A TLS handshake and a
-//! signature for each of its sessions would otherwise all fall into the pause.
+//! signature for each of its sessions would otherwise all fall into the pause. Only a node that takes no
+//! trunks needs them.
 
 use std::collections::VecDeque;
 use std::io;
@@ -56,7 +57,7 @@ pub async fn take_or_open(shared: &Shared, node: &Node) -> io::Result<Opened> {
 }
 
 async fn open(shared: &Shared, node: &Node) -> io::Result<Opened> {
-    let mut link = Link::dial(&node.address, &shared.trust).await?;
+    let mut link = Link::open(shared, node, || shared.trust.clone()).await?;
     link.greet(&Hello::Resume, &[]).await?;
     let proof = timeout(PATIENCE, link.answer_challenge(&shared.key)).await??;
     Ok(Opened { link, proof })

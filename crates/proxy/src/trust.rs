@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
-use baton_pgwire::{Tls, TlsError};
+use baton_pgwire::{Certificate, TlsError};
 use parking_lot::RwLock;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -66,12 +66,22 @@ impl Trust {
         *self.connector.write() = connector;
     }
 
+    /// A copy that is never renewed.
+    pub(crate) fn as_now(&self) -> Self {
+        Self { connector: Arc::new(RwLock::new(self.connector.read().clone())), level: self.level }
+    }
+
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        let config = |it: &Self| it.connector.read().config().clone();
+        Arc::ptr_eq(&config(self), &config(other))
+    }
+
     /// The same for one connection, on which the proxy shows its certificate if the node asks. That costs
     /// a signature, so it is only for log-ins, and not for the sessions that a lost node leaves.
-    pub(crate) fn showing(&self, own: Option<&Tls>) -> Self {
+    pub(crate) fn showing(&self, own: Option<&Certificate>) -> Self {
         let Some(own) = own else { return self.clone() };
         let mut config = ClientConfig::clone(self.connector.read().config());
-        own.current().show_in(&mut config);
+        own.show_in(&mut config);
         Self { connector: Arc::new(RwLock::new(Arc::new(config).into())), level: self.level }
     }
 

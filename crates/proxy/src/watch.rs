@@ -12,7 +12,7 @@ use baton_host::{now, sleep, spawn_task, timeout};
 
 use crate::link::{Link, WRONG_LEVEL};
 use crate::nodes::{Node, ROUND, Witness};
-use crate::{Shared, paths, spares};
+use crate::{Shared, paths, spares, trunks};
 
 /// A connection that has been silent for this long is made anew, since TCP would take ever longer to
 /// find that its path is back.
@@ -68,7 +68,7 @@ async fn listen(
     let mut link = timeout(SILENCE, Link::dial(address, &shared.trust)).await??;
     link.greet(&Hello::Watch(shared.key.public()), &[]).await?;
     let (mut view, mut witness, mut _tending) = (None, None::<Witness>, None);
-    let mut shares = Shares::default();
+    let (mut shares, mut trunked_workers) = (Shares::default(), None);
     loop {
         let next = link.expect(|message| match message {
             FromNode::View(view) => Some(Some(view)),
@@ -76,6 +76,10 @@ async fn listen(
             FromNode::Shares(news) => {
                 shares = news;
                 shares.hosts.retain(|_| !shared.spreads_sessions);
+                Some(None)
+            }
+            FromNode::Trunks(workers) => {
+                trunked_workers = Some(workers);
                 Some(None)
             }
             _ => None,
@@ -87,6 +91,7 @@ async fn listen(
             _ => {
                 view = news.or(view);
                 witness = view.as_ref().and_then(|view| shared.nodes.hear(address, is_named, view));
+                witness.iter().for_each(|Witness(node)| node.trunks.hear(trunked_workers));
                 _tending = (witness.as_ref().zip(view.as_ref()))
                     .map(|(it, view)| spawn_task(tend(shared.clone(), it.0.clone(), view.silence)));
             }
@@ -105,7 +110,12 @@ async fn keep_stocked(shared: &Shared, node: &Node) {
     loop {
         // A new view starts this anew, so that spares are not made in the midst of a recovery.
         sleep(4 * ROUND).await;
-        if let Err(error) = spares::restock(shared, node).await {
+        let restocked = match node.trunks.are_offered().await {
+            true if shared.targets.len() == 0 => Ok(()),
+            true => trunks::restock(shared, node).await,
+            false => spares::restock(shared, node).await,
+        };
+        if let Err(error) = restocked {
             tracing::debug!(node = %node.id, %error, "cannot make a spare connection");
         }
     }

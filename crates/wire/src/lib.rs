@@ -22,4 +22,4 @@ pub use lobby::{Lobby, Stranger};
 pub use pace::Pace;
 pub use receiver::Receiver;
 pub use secret::Secret;
-pub use sender::Sender;
+pub use sender::{Layer, Sender};

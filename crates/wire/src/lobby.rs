@@ -59,9 +59,9 @@ impl Lobby {
     /// Accepts the next connection, if need be in place of the oldest stranger.
     pub async fn admit(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Stranger) {
         self.wait_for_room().await;
-        let (stream, from) = loop {
+        let stream = loop {
             match listener.accept().await {
-                Ok(accepted) => break accepted,
+                Ok((stream, _)) => break stream,
                 Err(error) => {
                     let advice = "cannot accept a connection; raise `ulimit -n` if it is low";
                     tracing::warn!(port = self.port, %error, "{advice}");
@@ -69,27 +69,46 @@ impl Lobby {
                 }
             }
         };
+        let stranger = self.enter(&stream);
+        (stream, stranger)
+    }
+
+    /// Lets a connection in, if need be in place of the oldest stranger.
+    pub fn enter(self: &Arc<Self>, stream: &TcpStream) -> Stranger {
         let mut crowd = self.crowd.lock();
         if crowd.strangers.len() >= self.room
             && let Some((_, (_, oldest))) = crowd.strangers.pop_first()
         {
             oldest.close();
         }
+        drop(crowd);
+        self.squeeze_in(stream)
+    }
+
+    /// The same for one that has no queue to wait in, and so stays out until the oldest has had its time.
+    pub fn try_enter(self: &Arc<Self>, stream: &TcpStream) -> Option<Stranger> {
+        self.full_until().is_none_or(|end| end <= baton_host::now()).then(|| self.enter(stream))
+    }
+
+    /// Lets it in beyond the room. The caller must bound how many come in so.
+    pub fn squeeze_in(self: &Arc<Self>, stream: &TcpStream) -> Stranger {
+        let mut crowd = self.crowd.lock();
         crowd.admitted += 1;
         let number = crowd.admitted;
         crowd.strangers.insert(number, (baton_host::now(), stream.clone()));
-        (stream, Stranger { lobby: self.clone(), number, from })
+        Stranger { lobby: self.clone(), number, from: stream.peer_addr() }
+    }
+
+    /// If there is no room, the end of the oldest stranger's fair time.
+    fn full_until(&self) -> Option<Instant> {
+        let strangers = &self.crowd.lock().strangers;
+        let is_full = strangers.len() >= self.room;
+        strangers.values().next().filter(|_| is_full).map(|&(since, _)| since + self.fair_time)
     }
 
     async fn wait_for_room(&self) {
-        loop {
-            let oldest = {
-                let strangers = &self.crowd.lock().strangers;
-                let is_full = strangers.len() >= self.room;
-                strangers.values().next().filter(|_| is_full).map(|&(since, _)| since)
-            };
-            let Some(since) = oldest else { return };
-            if baton_host::timeout_at(since + self.fair_time, self.left.notified()).await.is_err() {
+        while let Some(end) = self.full_until() {
+            if baton_host::timeout_at(end, self.left.notified()).await.is_err() {
                 // A flood must leave this thread's other tasks their turns.
                 return baton_host::yield_now().await;
             }

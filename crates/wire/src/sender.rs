@@ -12,6 +12,7 @@ use std::time::Duration;
 use baton_host::{Instant, TcpStream};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use crate::Pace;
@@ -22,8 +23,12 @@ use crate::frame::{Guard, KEPT_SIZE, encode};
 #[derive(Clone)]
 pub struct Sender(Arc<Shared>);
 
+/// What writes must go through on their way to the connection, such as TLS.
+pub type Layer = Box<dyn AsyncWrite + Send + Unpin>;
+
 struct Shared {
     stream: TcpStream,
+    layer: Option<tokio::sync::Mutex<Layer>>,
     outbox: Mutex<Outbox>,
     written: Notify,
     hurried: Notify,
@@ -32,7 +37,8 @@ struct Shared {
 }
 
 struct Outbox {
-    guard: Guard,
+    /// `None` if the messages come framed.
+    guard: Option<Guard>,
     waiting: Vec<u8>,
     /// The buffer that takes turns with `waiting`. Whoever has taken it is the one writer.
     spare: Option<Vec<u8>>,
@@ -53,6 +59,15 @@ struct Outbox {
 
 impl Sender {
     pub(crate) fn new(stream: TcpStream, guard: Guard) -> Self {
+        Self::with(stream, None, Some(guard))
+    }
+
+    /// For another protocol's connection, to which messages are [appended](Self::append) with their own frames.
+    pub fn unframed(stream: TcpStream, layer: Option<Layer>) -> Self {
+        Self::with(stream, layer, None)
+    }
+
+    fn with(stream: TcpStream, layer: Option<Layer>, guard: Option<Guard>) -> Self {
         let spare = Some(Vec::new());
         let outbox = Outbox {
             guard,
@@ -68,6 +83,7 @@ impl Sender {
         };
         Self(Arc::new(Shared {
             stream,
+            layer: layer.map(Into::into),
             outbox: Mutex::new(outbox),
             written: Notify::new(),
             hurried: Notify::new(),
@@ -89,6 +105,11 @@ impl Sender {
     /// Like [`Self::send`], but it doesn't wait for the pace, and takes the earlier messages along.
     pub fn send_at_once(&self, message: &(impl Serialize + ?Sized)) {
         self.send(message);
+        self.hurry();
+    }
+
+    /// Keeps the messages so far from waiting for the pace.
+    pub fn hurry(&self) {
         let mut outbox = self.0.outbox.lock();
         outbox.is_hurried = !outbox.waiting.is_empty();
         drop(outbox);
@@ -149,14 +170,14 @@ impl Sender {
         self.0.outbox.lock().closed
     }
 
-    /// Closes both directions, after writing what can be written without waiting.
+    /// Closes both directions, after writing what can be written without waiting or a layer.
     pub fn close(&self) {
         let mut outbox = self.0.outbox.lock();
         if std::mem::replace(&mut outbox.closed, true) {
             return;
         }
         let waiting = std::mem::take(&mut outbox.waiting);
-        if outbox.spare.is_some() && !waiting.is_empty() {
+        if outbox.spare.is_some() && !waiting.is_empty() && self.0.layer.is_none() {
             // The other side learns of a failure from the connection's end.
             let _ = self.0.stream.try_write(&waiting);
         }
@@ -166,7 +187,8 @@ impl Sender {
         self.0.written.notify_waiters();
     }
 
-    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
+    /// Like [`Self::send`], for the message that `write` appends.
+    pub fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
         let worker = 1 << (baton_host::worker() % u64::BITS as usize);
         let mut locked = self.0.outbox.lock();
         let outbox = &mut *locked;
@@ -174,7 +196,10 @@ impl Sender {
             return;
         }
         let before = outbox.waiting.len();
-        outbox.guard.append(&mut outbox.waiting, write);
+        match &mut outbox.guard {
+            Some(guard) => guard.append(&mut outbox.waiting, write),
+            None => write(&mut outbox.waiting),
+        }
         outbox.backlog += outbox.waiting.len() - before;
         if outbox.spare.is_some() && outbox.flushes & worker == 0 {
             outbox.flushes |= worker;
@@ -232,6 +257,11 @@ impl Sender {
     }
 
     async fn write(&self, mut bytes: &[u8]) -> std::io::Result<()> {
+        if let Some(layer) = &self.0.layer {
+            let mut layer = layer.lock().await;
+            layer.write_all(bytes).await?;
+            return layer.flush().await;
+        }
         while !bytes.is_empty() {
             match self.0.stream.try_write(bytes) {
                 Ok(count) => bytes = &bytes[count..],

@@ -215,8 +215,8 @@ impl Stream for OsStream {
         self.writable.with(Interest::WRITABLE, duplicate, |watched| poll(watched, cx))
     }
 
-    fn confine(&self) {
-        self.readable.is_confined.store(true, Relaxed);
+    fn confine(&self, is_confined: bool) {
+        self.readable.is_confined.store(is_confined, Relaxed);
     }
 
     fn gather_small_writes(&self) {

@@ -38,8 +38,8 @@ const PARTING_TIME: Duration = Duration::from_secs(2);
 /// How long a reset waits for the path to its client. The connection keeps its seat meanwhile.
 const RESET_PATIENCE: Duration = Duration::from_secs(300);
 
-pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// What reading ahead has come to.
 pub enum Ahead {

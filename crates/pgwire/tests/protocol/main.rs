@@ -9,6 +9,7 @@ mod proxies;
 mod raw;
 mod salts;
 mod server;
+mod trunks;
 
 use std::net::SocketAddr;
 

@@ -150,6 +150,27 @@ fn a_ticket_needs_its_seal_and_its_key_and_ends_the_session_that_it_resumes() {
 }
 
 #[test]
+fn a_trunk_resumes_the_sessions_of_its_own_key_and_no_others() {
+    let story = |planted: Option<&str>| {
+        let host = baton_simhost::Config::new(1);
+        let host = baton_simhost::Config { planted: planted.map(Into::into), ..host };
+        baton_simhost::run_with(host, async {
+            let address = crate::server::start("/data".as_ref(), Config::default()).await;
+            let (key, other) = (ProxyKey::generate(), ProxyKey::generate());
+            let kept = Session::log_in(address, &key, "baton").await.kept;
+            let claim = FromProxy::Claim(Claim { ticket: Blob(&kept.ticket), proof: Blob(&[]) });
+            for (key, replies) in [(&other, "E(28P01)"), (&key, "")] {
+                let mut node = Raw(crate::trunks::trunk(address, key).await.open().unwrap());
+                node.send(&[hello("", &Hello::Resume), encoded(&claim)].concat()).await;
+                assert_eq!(Session { node, kept: kept.clone() }.resume(b"").await, replies);
+            }
+        });
+    };
+    story(None);
+    assert!(std::panic::catch_unwind(|| story(Some("trunk-takes-any-ticket"))).is_err());
+}
+
+#[test]
 fn a_recorded_log_in_is_of_use_only_to_its_own_proxy() {
     with_app(async |address, key, _| {
         let log_in = |key: &ProxyKey, has_voucher| Hello::LogIn {

@@ -102,7 +102,7 @@ fn they_gather_though_they_share_no_row_go_straight_to_the_successor_and_part_wh
         added += keep_busy(&mut clients, (add, 2), millis(1000)).await;
         assert_eq!(shares(&mut clients).await, gathered);
         assert_eq!(stage.metric("moves_total").await, 8);
-        assert!(stage.metric("spare_connections").await >= CLIENTS);
+        assert_eq!(stage.metric("trunks").await, 6, "the successor has its own already");
 
         let crash = async {
             millis(200).await;

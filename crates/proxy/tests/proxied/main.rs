@@ -25,6 +25,7 @@ mod stage;
 mod standing;
 mod timeouts;
 mod times;
+mod trunks;
 mod twins;
 mod watches;
 

@@ -1,0 +1,71 @@
+//! A node's end of a trunk.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_continuity::PublicKey;
+use baton_host::{Keepalive, TcpStream};
+use futures::future::select;
+use ring::digest::Digest;
+
+use super::Trunk;
+use crate::admission::{Pass, TrunkPass};
+use crate::connection::Connection;
+use crate::login::Login;
+
+const LOOK: Duration = Duration::from_secs(1);
+/// What a session's connection has by default. A session's own settings can't apply to what it shares.
+const KEEPALIVE: Keepalive = Keepalive {
+    idle: Duration::from_secs(15),
+    interval: Duration::from_secs(5),
+    count: 3,
+    user_timeout: None,
+};
+/// The keepalive sleeps while a reply is unacknowledged, so a trunk also ends once it is ignored for so many
+/// looks. A user timeout would end a frozen proxy's too.
+const IGNORED_LOOKS: u32 = 30;
+
+/// What a trunk's caller has shown once, for all of its channels.
+#[derive(Clone, Copy)]
+pub struct Trunked {
+    /// It has proved that it holds this.
+    pub key: PublicKey,
+    pub uses_tls: bool,
+    /// The `tls-server-end-point` of its own certificate.
+    pub shown: Option<Digest>,
+}
+
+/// Has each channel of this connection served as a connection is.
+pub fn accept(
+    socket: TcpStream,
+    connection: Connection,
+    caller: Trunked,
+    pass: Pass,
+    login: Arc<Login>,
+) {
+    let (stream, early) = connection.into_stream();
+    let (tls, loans) = (caller.uses_tls.then_some(stream), login.loans.clone());
+    let (trunk, intake) = Trunk::new(socket.clone(), (tls, early), loans, None);
+    socket.set_keepalive(KEEPALIVE);
+    let pass = pass.for_trunk(socket, caller);
+    baton_host::spawn_on(pass.worker, async move || {
+        let serve = |channel: TcpStream| {
+            if let Some(pass) = pass.admit(&channel) {
+                let login = login.clone();
+                baton_host::spawn_on(pass.worker(), move || crate::converse(channel, pass, login));
+            }
+        };
+        let minding = mind(&trunk, &pass, login.reception.login_timeout());
+        select(pin!(trunk.run(intake, serve)), pin!(minding)).await;
+    });
+}
+
+/// Waits until the trunk's caller is gone, or has been a stranger for longer than `limit`.
+async fn mind(trunk: &Trunk, pass: &TrunkPass, limit: Duration) {
+    let mut ignored = 0;
+    while ignored < IGNORED_LOOKS && pass.time_as_stranger() < limit {
+        baton_host::sleep(LOOK).await;
+        ignored = if trunk.is_ignored() { ignored + 1 } else { 0 };
+    }
+}

@@ -1,0 +1,199 @@
+//! The trunks to one node. Each of the proxy's workers has its own, which it reads itself.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use baton_continuity::{Blob, Claim, FromProxy, Hello};
+use baton_host::{rare, sleep, timeout};
+use baton_membership::Congestion;
+use baton_pgwire::{Certificate, Pacer, Trunk};
+use futures::future::select;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+
+use crate::Shared;
+use crate::link::{Link, PATIENCE};
+use crate::nodes::Node;
+use crate::trust::Trust;
+
+const LOOK: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Trunks {
+    /// For each of the proxy's workers. There are none if the node takes no trunks.
+    slots: SetOnce<Vec<Vec<Slot>>>,
+    /// A bit for each trunk, which is set if a session has been within a transaction since its last ping.
+    hurried: Arc<AtomicU64>,
+}
+
+#[derive(Default)]
+struct Slot {
+    line: Mutex<Option<Line>>,
+    dialling: tokio::sync::Mutex<()>,
+}
+
+/// A trunk that new channels may take. It is retired on drop, and lasts while it has any.
+struct Line {
+    trunk: Arc<Trunk>,
+    is_verified: bool,
+    /// What it was made with. The log-ins after a renewal must go by the new ones.
+    trust: Trust,
+    certificate: Option<Certificate>,
+}
+
+impl Trunks {
+    /// Call this whenever the node is heard, with the number of its workers if it has offered trunks.
+    pub fn hear(&self, workers: Option<u16>) {
+        let lanes = std::env::var("LANES").map_or(1, |it| it.parse().unwrap());
+        let workers = workers.filter(|_| lanes > 0);
+        let slots = |workers: u16| {
+            let own = |_| Vec::from_iter((0..lanes.min(workers.max(1))).map(|_| Slot::default()));
+            Vec::from_iter((0..baton_host::workers()).map(own))
+        };
+        let _or_known = self.slots.set(workers.map(slots).unwrap_or_default());
+    }
+
+    pub async fn are_offered(&self) -> bool {
+        !self.slots.wait().await.is_empty()
+    }
+
+    fn all_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.get().into_iter().flatten().flatten()
+    }
+
+    /// Those that take new channels.
+    pub fn all(&self) -> Vec<Arc<Trunk>> {
+        self.all_slots().filter_map(Slot::trunk).filter(|it| !it.is_retired()).collect()
+    }
+
+    pub fn retire(&self) {
+        self.all_slots().for_each(|slot| *slot.line.lock() = None);
+    }
+
+    /// Keeps the trunks from being paced for a while, since others may be waiting for each message of a session.
+    pub fn hurry(&self) {
+        if self.hurried.load(Relaxed) != u64::MAX {
+            self.hurried.store(u64::MAX, Relaxed);
+        }
+    }
+}
+
+impl Slot {
+    fn trunk(&self) -> Option<Arc<Trunk>> {
+        self.line.lock().as_ref().map(|line| line.trunk.clone())
+    }
+
+    /// Its trunk and whether that is verified, unless a new connection would do better.
+    fn sound(&self, shared: &Shared) -> Option<(Arc<Trunk>, bool)> {
+        let mut line = self.line.lock();
+        line.take_if(|line| {
+            line.trunk.is_retired()
+                || !line.trust.is_same(&shared.trust)
+                || line.certificate != shared.reception.tls().map(|it| it.current())
+                || line.trunk.is_ignored()
+        });
+        line.as_ref().map(|line| (line.trunk.clone(), line.is_verified))
+    }
+
+    async fn sound_or_new(
+        &self,
+        shared: &Shared,
+        node: &Node,
+        worker: usize,
+    ) -> io::Result<(Arc<Trunk>, bool)> {
+        let _turn = self.dialling.lock().await;
+        if let Some(sound) = self.sound(shared) {
+            return Ok(sound);
+        }
+        let place = node.trunks.all_slots().position(|slot| std::ptr::eq(slot, self));
+        let line = dial(shared, node, worker, pacer(node, place.unwrap_or(0))).await?;
+        let made = (line.trunk.clone(), line.is_verified);
+        *self.line.lock() = Some(line);
+        Ok(made)
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.trunk.retire();
+    }
+}
+
+/// A new channel to a node that [offers](Trunks::are_offered) trunks.
+pub async fn open(shared: &Shared, node: &Node) -> io::Result<Link> {
+    let worker = baton_host::worker();
+    let slots = &node.trunks.slots.wait().await[worker];
+    let slot = slots.iter().min_by_key(|it| it.trunk().map_or(0, |trunk| trunk.channels()));
+    let slot = slot.expect("each worker has one");
+    let (trunk, is_verified) = match slot.sound(shared) {
+        Some(sound) => sound,
+        None => timeout(PATIENCE, Box::pin(slot.sound_or_new(shared, node, worker))).await??,
+    };
+    let channel = trunk.open().ok_or_else(|| io::Error::other("its trunk has ended"))?;
+    Ok(Link::on_trunk(channel, is_verified))
+}
+
+/// Makes all of a node's trunks, so that the sessions of a lost node need wait for no handshake.
+pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
+    for (worker, slots) in node.trunks.slots.wait().await.iter().enumerate() {
+        for slot in slots {
+            timeout(PATIENCE, slot.sound_or_new(shared, node, worker)).await??;
+        }
+    }
+    Ok(())
+}
+
+async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::Result<Line> {
+    let (trust, certificate) =
+        (shared.trust.as_now(), shared.reception.tls().map(|it| it.current()));
+    let mut link = Link::dial(&node.address, &trust.showing(certificate.as_ref())).await?;
+    link.greet(&Hello::Trunk(shared.key.public()), &[]).await?;
+    let (proof, mut bytes) = (link.answer_challenge(&shared.key).await?, Vec::new());
+    let claim = Claim { ticket: Blob(&[]), proof: Blob(&proof) };
+    baton_continuity::encode(&FromProxy::Claim(claim), &mut bytes);
+    link.send(&bytes).await?;
+    let Link { socket, stream, input, uses_tls, is_verified, .. } = link;
+    let streams = (uses_tls.then_some(stream), input);
+    let (trunk, intake) = Trunk::new(socket, streams, shared.loans.clone(), Some(pacer));
+    rare!("proxy: a trunk is made");
+    let line = Line { trunk: trunk.clone(), is_verified, trust, certificate };
+    baton_host::spawn_on(worker, async move || {
+        let unneeded = async {
+            select(pin!(trunk.until_unneeded()), pin!(mind(&trunk))).await;
+            let _or_stuck = timeout(PATIENCE, trunk.flush()).await;
+        };
+        select(pin!(trunk.run(intake, drop)), pin!(unneeded)).await;
+    });
+    Ok(line)
+}
+
+/// Gives those who have yet to hear from the node as long as a new connection would have. Sessions stay, since
+/// a cut may heal.
+async fn mind(trunk: &Trunk) {
+    let mut ignored = Duration::ZERO;
+    loop {
+        sleep(LOOK).await;
+        ignored = if trunk.is_ignored() { ignored + LOOK } else { Duration::ZERO };
+        if ignored >= PATIENCE {
+            rare!("proxy: a trunk is ignored");
+            trunk.retire();
+            trunk.close_unanswered();
+        }
+    }
+}
+
+/// Paces a trunk as nodes pace their links, unless it carries transactions that are sent step by step.
+fn pacer(node: &Node, place: usize) -> Pacer {
+    let (mut congestion, life) = (Congestion::default(), node.life);
+    let (hurried, bit) = (node.trunks.hurried.clone(), 1 << (place % u64::BITS as usize));
+    let off = std::env::var("NOPACE").is_ok();
+    Box::new(move |round_trip| {
+        congestion.hear(life, round_trip);
+        let is_hurried = hurried.fetch_and(!bit, Relaxed) & bit != 0;
+        if is_hurried || off { Duration::ZERO } else { congestion.pace() }
+    })
+}

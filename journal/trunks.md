@@ -1,0 +1,1 @@
+# Trunks: many sessions on one connection
