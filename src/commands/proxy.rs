@@ -96,10 +96,11 @@ fn configure(options: &Options) -> Result<Config> {
         None if options.allow_unverified_nodes => Trust::in_any_certificate(),
         None => Trust::in_this_machine(),
     };
+    let clients = options.tls.clients_of(&options.listen)?;
     Ok(Config {
         nodes: options.nodes.split(',').map(String::from).collect(),
         trust,
-        clients: options.tls.clients_of(&options.listen)?,
+        clients: baton_pgwire::Config { max_connections: baton_proxy::MOST_CLIENTS, ..clients },
         hold_time: Duration::from_secs(options.hold_seconds),
         memory_bytes: options.memory.unwrap_or_else(|| memory::available() / 8) as usize,
         files: machine::most_files(),

@@ -125,6 +125,19 @@ def test_a_certificate_logs_in_only_its_own_user(site: Site) -> None:
     assert "sesame" not in str(site.entries())
 
 
+def test_a_proxy_is_listed_by_its_present_certificate_though_it_has_sessions(site: Site) -> None:
+    options = f"host=127.0.0.1 port={site.listed} user=baton password={PASSWORD}"
+    with ExitStack() as stack:
+        # Each of the proxy's workers gets one, and so keeps its trunk.
+        sessions = [stack.enter_context(psycopg.connect(options)) for _ in range(8)]
+        certify(site.folder, "listed", "ours")
+        for log in "node.log", "listed.log":
+            wait_for(site.folder / log, "reloaded the")
+        assert site.log_in(site.listed, "robot", "robot") == "robot"
+        for session in sessions:
+            assert session.execute("SELECT 1").fetchall() == [(1,)]
+
+
 def test_rules_go_by_the_address_that_the_node_can_trust_and_follow_their_file(site: Site) -> None:
     for port in site.node, site.listed:
         assert b"from 127.0.0.66 with TLS" in answer(port, "127.0.0.66")

@@ -43,6 +43,8 @@ pub use crate::trust::Trust;
 
 /// The default of [`Config::hold_time`].
 pub const HOLD_SECONDS: u64 = 30;
+/// For [`Config::clients`]. A proxy's sessions take little memory, and are spread over several nodes.
+pub const MOST_CLIENTS: usize = 100_000;
 /// How long a proxy that stops waits for its last words to its nodes to leave.
 const FLUSH_TIME: Duration = Duration::from_millis(100);
 
@@ -63,15 +65,17 @@ pub struct Config {
 }
 
 impl Config {
-    /// Lowers the limits on clients, each of which takes two files, and returns that on spares.
-    fn share_out_files(&mut self) -> usize {
+    /// Lowers the limits on clients, and returns the files for spares or trunks, and those for sessions.
+    /// A stranger may take two.
+    fn share_out_files(&mut self) -> (usize, usize) {
         /// For a watcher on each node, and the `--http` port.
         const RESERVE: usize = 256;
         let (clients, spares) = (&mut self.clients, self.files / 32);
-        let pairs = self.files.saturating_sub(RESERVE + spares) / 2;
-        clients.max_strangers = clients.max_strangers.min(pairs / 32);
-        clients.max_connections = clients.max_connections.min(pairs - clients.max_strangers);
-        spares
+        let files = self.files.saturating_sub(RESERVE + spares);
+        clients.max_strangers = clients.max_strangers.min(files / 64);
+        let for_sessions = files - 2 * clients.max_strangers;
+        clients.max_connections = clients.max_connections.min(for_sessions);
+        (spares, for_sessions)
     }
 }
 
@@ -85,6 +89,8 @@ struct Shared {
     budget: Arc<Budget>,
     loans: Loans,
     most_spares: usize,
+    /// For sessions, which take a second one on a node without trunks.
+    most_files: usize,
     nodes: Nodes,
     clients: clients::Clients,
     targets: cancel::Targets,
@@ -93,6 +99,13 @@ struct Shared {
 }
 
 impl Shared {
+    /// Whether one more session would have the files that it needs.
+    fn has_files(&self) -> bool {
+        let nodes = self.nodes.all();
+        let untrunked = nodes.iter().filter(|it| it.trunks.are_lacking()).map(|it| it.sessions());
+        self.targets.len() + untrunked.sum::<usize>() < self.most_files
+    }
+
     /// Gives up on `work` if `node` is lost, since a frozen one would keep it waiting.
     async fn unless_lost<T>(
         &self,
@@ -115,7 +128,7 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(listener: TcpListener, http: Option<TcpListener>, mut config: Config) -> Self {
-        let most_spares = config.share_out_files();
+        let (most_spares, most_files) = config.share_out_files();
         let Config { nodes: named, trust, clients: mut admission, hold_time, memory_bytes, .. } =
             config;
         admission.login_timeout += hold_time;
@@ -129,6 +142,7 @@ impl Proxy {
             budget: Budget::new(memory_bytes),
             loans: Loans::default(),
             most_spares,
+            most_files,
             nodes,
             clients,
             targets,
@@ -169,13 +183,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn twenty_thousand_files_are_enough_for_nine_thousand_sessions() {
+    fn twenty_thousand_files_are_enough_for_eighteen_thousand_sessions() {
         let (nodes, clients, hold_time, memory_bytes, spreads_sessions) = Default::default();
         let (trust, files) = (Trust::in_the_network(), 20_000);
         let mut config =
             Config { nodes, trust, clients, hold_time, memory_bytes, files, spreads_sessions };
-        let spares = config.share_out_files();
+        let (spares, for_sessions) = config.share_out_files();
         let baton_pgwire::Config { max_connections, max_strangers, .. } = config.clients;
-        assert!(max_connections >= 9000 && 2 * (max_connections + max_strangers) + spares < files);
+        assert!(max_connections >= 18_000 && max_connections <= for_sessions);
+        assert!(for_sessions + 2 * max_strangers + spares < files);
     }
 }

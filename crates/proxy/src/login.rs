@@ -68,6 +68,9 @@ pub async fn relay(
     mut startup: Startup,
 ) -> Result<(Admitted, Place), NoSession> {
     startup.negotiate(client);
+    if !shared.has_files() {
+        return Err(sql_error!(CANNOT_CONNECT_NOW, "the proxy has no open files to spare").into());
+    }
     startup.vouch_for_tls();
     if is_for_replication(&startup.parameters) {
         startup.parameters.push((PLAIN.to_owned(), "on".to_owned()));

@@ -61,6 +61,10 @@ impl Trunks {
         !self.slots.wait().await.is_empty()
     }
 
+    pub fn are_lacking(&self) -> bool {
+        self.slots.get().is_some_and(Vec::is_empty)
+    }
+
     fn all_slots(&self) -> impl Iterator<Item = &Slot> {
         self.slots.get().into_iter().flatten().flatten()
     }

@@ -179,7 +179,7 @@ impl Stage {
     }
 
     /// It is told of only the first node.
-    fn start_proxy_as(&self, adjust: impl FnOnce(Config) -> Config) {
+    pub fn start_proxy_as(&self, adjust: impl FnOnce(Config) -> Config) {
         let (machine, stop) = (self.proxy.machine, self.proxy.stop.clone());
         let config = adjust(Config {
             nodes: vec![format!("node1:{SQL}")],
@@ -245,7 +245,15 @@ impl Stage {
         client: &mut Raw,
         bytes: &[u8],
     ) {
-        link.hold();
+        // Long requests arrive only as credit comes back, which takes shorter writes than any note.
+        let needs_credit = link.from == node && bytes.len() > baton_continuity::CREDIT_BYTES / 2;
+        if needs_credit {
+            link.hold_large_writes(48)
+        } else {
+            link.hold()
+        }
+        let losses = || baton_simhost::times_reached("proxy: a node is lost with requests");
+        let before = losses();
         let kill = async {
             millis(100).await;
             link.reset_connections();
@@ -253,6 +261,10 @@ impl Stage {
             link.heal();
         };
         futures::join!(client.send(bytes), kill);
+        while needs_credit && losses() == before {
+            // The story is stuck if the replies have slipped through.
+            millis(1).await;
+        }
     }
 
     pub async fn invoices(&self) -> String {

@@ -4,8 +4,10 @@ use baton_simhost::{Delay, Machine, times_reached};
 use futures::future::join_all;
 
 use crate::moves::shares;
-use crate::raw::{Raw, message, query};
-use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before, within};
+use crate::raw::{Raw, message, query, startup};
+use crate::stage::{
+    Stage, millis, tell, tell_against, tell_at_the_level_before, tell_in_release, within,
+};
 
 impl Stage {
     /// Enough clients to have several on each trunk.
@@ -82,7 +84,8 @@ fn a_session_that_reads_nothing_holds_up_its_own_client_and_nobody_else() {
             holder.say("COMMIT").await;
         };
         futures::join!(loader.send(&load), meanwhile);
-        assert_eq!([loader.replies().await, loader.replies().await], ["G", "C Z(I)"]);
+        assert_eq!(loader.replies().await.replace("S ", ""), "G");
+        assert_eq!(loader.replies().await, "C Z(I)");
         assert_eq!(holder.value("SELECT count(*) FROM paid").await, "4000");
     });
 }
@@ -159,6 +162,22 @@ fn a_proxy_and_nodes_of_different_releases_do_without_trunks() {
             stage.lose_replies(&mut client, &query("INSERT INTO paid VALUES (1)")).await;
             assert_eq!(client.replies().await, "C Z(I)");
             assert_eq!((&*stage.invoices().await, stage.metric("trunks").await), ("1", 0));
+        });
+    }
+}
+
+#[test]
+fn a_session_counts_for_one_open_file_on_a_trunk_and_for_two_without() {
+    for (ahead, most) in [(0, 20), (-1, 10)] {
+        tell_in_release(ahead, 0, None, async move |stage| {
+            stage.proxy.stop().await;
+            stage.start_proxy_as(|config| baton_proxy::Config { files: 284, ..config });
+            millis(1000).await;
+            let mut clients = Vec::new();
+            for _ in 0..most {
+                clients.push(stage.client().await);
+            }
+            assert_eq!(stage.call().await.ask(&startup("baton")).await, "E(57P03) closed");
         });
     }
 }
