@@ -29,6 +29,10 @@ const IF_OVERRUN: usize = 2;
 /// is then given up, that was for the wait, and not for want of a password.
 const SLOW: Duration = Duration::from_millis(250);
 
+pub fn knob(name: &str) -> u64 {
+    std::fs::read_to_string(format!("/tmp/trunks-{name}")).map_or(0, |it| it.parse().unwrap())
+}
+
 pub struct Door {
     max_connections: usize,
     lobby: Arc<Lobby>,
@@ -98,8 +102,8 @@ impl Door {
         let near = trunk.as_ref().map(|it| it.worker);
         let load = |&worker: &usize| (crowd.per_worker[worker], Some(worker) != near);
         let worker = baton_host::workers_for_clients().min_by_key(load).expect("a worker");
-        let worker =
-            near.filter(|_| std::path::Path::new("/tmp/trunks-near").exists()).unwrap_or(worker);
+        let least = crowd.per_worker[worker];
+        let worker = near.filter(|&it| knob("near") > 0 || knob("slack") > 0 && crowd.per_worker[it] <= least + 1 + least / 8).unwrap_or(worker);
         crowd.per_worker[worker] += 1;
         let (door, stranger) = (self.clone(), Some(stranger));
         Pass { door, worker, stranger, began: None, place: None, trunk }
@@ -158,6 +162,7 @@ impl Pass {
         let (mut crowd, workers) = (door.crowd.lock(), baton_host::workers_for_clients());
         let worker = workers.start + crowd.trunks % workers.len();
         crowd.trunks += 1;
+        let worker = if knob("zero") > 0 { 0 } else { worker };
         drop(crowd);
         let stranger = Some((door.lobby.enter(&socket), baton_host::now()));
         let riders = Mutex::new(Riders { strangers: 0, sessions: 0, stranger });

@@ -91,6 +91,7 @@ impl Trunk {
         };
         let (sender, pace) = (Sender::unframed(socket.clone(), layer), Pace::default());
         sender.set_pace(pace.clone());
+        sender.set_busy_pace(Duration::from_micros(crate::admission::knob(if pacer.is_some() { "pbusy" } else { "busy" })));
         sender.keep_at_most(BACKLOG_BYTES);
         let pings = pacer.map(|pacer| {
             Mutex::new(Pings { pacer, last: now() - BEAT, is_unanswered: false, writes_to_go: 0 })
