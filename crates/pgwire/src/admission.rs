@@ -29,10 +29,6 @@ const IF_OVERRUN: usize = 2;
 /// is then given up, that was for the wait, and not for want of a password.
 const SLOW: Duration = Duration::from_millis(250);
 
-pub fn knob(name: &str) -> u64 {
-    std::fs::read_to_string(format!("/tmp/trunks-{name}")).map_or(0, |it| it.parse().unwrap())
-}
-
 pub struct Door {
     max_connections: usize,
     lobby: Arc<Lobby>,
@@ -46,8 +42,7 @@ pub struct Door {
 struct Crowd {
     sessions: usize,
     per_worker: Vec<usize>,
-    /// How many trunks there have been.
-    trunks: usize,
+    trunks: Vec<usize>,
 }
 
 /// One connection's place, given up on drop.
@@ -87,7 +82,7 @@ impl Door {
             side_lobby: Lobby::with_room("sql", config.max_strangers, FAIR_TIME),
             log_ins: Line::new(SLOW),
             desertions: Desertions::default(),
-            crowd: Mutex::new(Crowd { sessions: 0, per_worker, trunks: 0 }),
+            crowd: Mutex::new(Crowd { sessions: 0, trunks: per_worker.clone(), per_worker }),
         }
     }
 
@@ -96,14 +91,14 @@ impl Door {
         (socket, self.pass(stranger, None))
     }
 
-    /// Gives a connection to the worker that has the fewest, and if possible to that of its trunk.
+    /// Gives a connection to the worker that has the fewest. A channel stays with its trunk's worker while
+    /// that has hardly more, since each request would otherwise wait for two.
     fn pass(self: &Arc<Self>, stranger: Stranger, trunk: Option<Arc<TrunkPass>>) -> Pass {
         let mut crowd = self.crowd.lock();
-        let near = trunk.as_ref().map(|it| it.worker);
-        let load = |&worker: &usize| (crowd.per_worker[worker], Some(worker) != near);
-        let worker = baton_host::workers_for_clients().min_by_key(load).expect("a worker");
-        let least = crowd.per_worker[worker];
-        let worker = near.filter(|&it| knob("near") > 0 || knob("slack") > 0 && crowd.per_worker[it] <= least + 1 + least / 8).unwrap_or(worker);
+        let emptiest = emptiest(&crowd.per_worker);
+        let least = crowd.per_worker[emptiest];
+        let is_fair = |&worker: &usize| crowd.per_worker[worker] <= least + least.div_ceil(8);
+        let worker = trunk.as_ref().map(|it| it.worker).filter(is_fair).unwrap_or(emptiest);
         crowd.per_worker[worker] += 1;
         let (door, stranger) = (self.clone(), Some(stranger));
         Pass { door, worker, stranger, began: None, place: None, trunk }
@@ -112,6 +107,10 @@ impl Door {
     fn is_stormy(&self) -> bool {
         self.desertions.patience().is_some() && !planted!("door-stays-wide-in-a-storm")
     }
+}
+
+fn emptiest(per_worker: &[usize]) -> usize {
+    baton_host::workers_for_clients().min_by_key(|&worker| per_worker[worker]).expect("a worker")
 }
 
 impl TrunkPass {
@@ -145,6 +144,12 @@ impl TrunkPass {
     }
 }
 
+impl Drop for TrunkPass {
+    fn drop(&mut self) {
+        self.door.crowd.lock().trunks[self.worker] -= 1;
+    }
+}
+
 impl Pass {
     pub fn worker(&self) -> usize {
         self.worker
@@ -155,14 +160,13 @@ impl Pass {
         self.trunk.as_ref().map(|it| it.caller)
     }
 
-    /// Trunks are dealt out to the workers in turn.
+    /// Gives the trunk to the worker that has the fewest of those.
     pub(crate) fn for_trunk(self, socket: TcpStream, caller: Trunked) -> Arc<TrunkPass> {
         let door = self.door.clone();
         drop(self);
-        let (mut crowd, workers) = (door.crowd.lock(), baton_host::workers_for_clients());
-        let worker = workers.start + crowd.trunks % workers.len();
-        crowd.trunks += 1;
-        let worker = if knob("zero") > 0 { 0 } else { worker };
+        let mut crowd = door.crowd.lock();
+        let worker = emptiest(&crowd.trunks);
+        crowd.trunks[worker] += 1;
         drop(crowd);
         let stranger = Some((door.lobby.enter(&socket), baton_host::now()));
         let riders = Mutex::new(Riders { strangers: 0, sessions: 0, stranger });

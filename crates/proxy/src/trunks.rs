@@ -3,12 +3,12 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromProxy, Hello};
-use baton_host::{rare, sleep, timeout};
+use baton_host::{rare, timeout};
 use baton_membership::Congestion;
 use baton_pgwire::{Certificate, Pacer, Trunk};
 use futures::future::select;
@@ -20,12 +20,16 @@ use crate::link::{Link, PATIENCE};
 use crate::nodes::Node;
 use crate::trust::Trust;
 
-const LOOK: Duration = Duration::from_secs(1);
+/// In a small cluster each of a node's workers gets a trunk to read, so that it needn't be handed its requests
+/// by another. In a large one those would have too little traffic to share packets, so a worker keeps to so many
+/// in all, or to one for each node (journal/trunks.md).
+const TRUNKS_A_WORKER: usize = 16;
 
 #[derive(Default)]
 pub struct Trunks {
     /// For each of the proxy's workers. There are none if the node takes no trunks.
     slots: SetOnce<Vec<Vec<Slot>>>,
+    members: AtomicUsize,
     /// A bit for each trunk, which is set if a session has been within a transaction since its last ping.
     hurried: Arc<AtomicU64>,
 }
@@ -46,15 +50,24 @@ struct Line {
 }
 
 impl Trunks {
-    /// Call this whenever the node is heard, with the number of its workers if it has offered trunks.
-    pub fn hear(&self, workers: Option<u16>) {
-        let lanes = std::env::var("LANES").map_or(1, |it| it.parse().unwrap());
-        let workers = workers.filter(|_| lanes > 0);
+    /// Call this at each of the node's views, with the number of its workers if it has offered trunks.
+    pub fn hear(&self, workers: Option<u16>, members: usize) {
+        let workers = workers.filter(|_| std::env::var("LANES").as_deref() != Ok("0"));
+        let own = baton_host::workers_for_clients();
         let slots = |workers: u16| {
-            let own = |_| Vec::from_iter((0..lanes.min(workers.max(1))).map(|_| Slot::default()));
-            Vec::from_iter((0..baton_host::workers()).map(own))
+            let most = usize::from(workers).div_ceil(own.len()).clamp(1, TRUNKS_A_WORKER);
+            let slots =
+                |worker| (0..if own.contains(&worker) { most } else { 0 }).map(|_| Slot::default());
+            Vec::from_iter((0..own.end).map(|worker| slots(worker).collect()))
         };
+        self.members.store(members, Relaxed);
         let _or_known = self.slots.set(workers.map(slots).unwrap_or_default());
+    }
+
+    /// Those of a worker's slots that take new channels.
+    fn in_use<'s>(&self, slots: &'s [Slot]) -> &'s [Slot] {
+        let most = TRUNKS_A_WORKER / self.members.load(Relaxed).clamp(1, TRUNKS_A_WORKER);
+        &slots[..most.min(slots.len())]
     }
 
     pub async fn are_offered(&self) -> bool {
@@ -130,7 +143,7 @@ impl Drop for Line {
 /// A new channel to a node that [offers](Trunks::are_offered) trunks.
 pub async fn open(shared: &Shared, node: &Node) -> io::Result<Link> {
     let worker = baton_host::worker();
-    let slots = &node.trunks.slots.wait().await[worker];
+    let slots = node.trunks.in_use(&node.trunks.slots.wait().await[worker]);
     let slot = slots.iter().min_by_key(|it| it.trunk().map_or(0, |trunk| trunk.channels()));
     let slot = slot.expect("each worker has one");
     let (trunk, is_verified) = match slot.sound(shared) {
@@ -144,7 +157,7 @@ pub async fn open(shared: &Shared, node: &Node) -> io::Result<Link> {
 /// Makes all of a node's trunks, so that the sessions of a lost node need wait for no handshake.
 pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
     for (worker, slots) in node.trunks.slots.wait().await.iter().enumerate() {
-        for slot in slots {
+        for slot in node.trunks.in_use(slots) {
             timeout(PATIENCE, slot.sound_or_new(shared, node, worker)).await??;
         }
     }
@@ -165,29 +178,24 @@ async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::
     let (trunk, intake) = Trunk::new(socket, streams, shared.loans.clone(), Some(pacer));
     rare!("proxy: a trunk is made");
     let line = Line { trunk: trunk.clone(), is_verified, trust, certificate };
+    // Those who have yet to hear from the node get as long as a new connection would. Sessions stay, since a
+    // cut may heal.
+    trunk.mind(|trunk, ignored_seconds| {
+        if u64::from(ignored_seconds) >= PATIENCE.as_secs() {
+            rare!("proxy: a trunk is ignored");
+            trunk.retire();
+            trunk.close_unanswered();
+        }
+        true
+    });
     baton_host::spawn_on(worker, async move || {
         let unneeded = async {
-            select(pin!(trunk.until_unneeded()), pin!(mind(&trunk))).await;
+            trunk.until_unneeded().await;
             let _or_stuck = timeout(PATIENCE, trunk.flush()).await;
         };
         select(pin!(trunk.run(intake, drop)), pin!(unneeded)).await;
     });
     Ok(line)
-}
-
-/// Gives those who have yet to hear from the node as long as a new connection would have. Sessions stay, since
-/// a cut may heal.
-async fn mind(trunk: &Trunk) {
-    let mut ignored = Duration::ZERO;
-    loop {
-        sleep(LOOK).await;
-        ignored = if trunk.is_ignored() { ignored + LOOK } else { Duration::ZERO };
-        if ignored >= PATIENCE {
-            rare!("proxy: a trunk is ignored");
-            trunk.retire();
-            trunk.close_unanswered();
-        }
-    }
 }
 
 /// Paces a trunk as nodes pace their links, unless it carries transactions that are sent step by step.

@@ -91,7 +91,9 @@ async fn listen(
             _ => {
                 view = news.or(view);
                 witness = view.as_ref().and_then(|view| shared.nodes.hear(address, is_named, view));
-                witness.iter().for_each(|Witness(node)| node.trunks.hear(trunked_workers));
+                if let Some((Witness(node), view)) = witness.as_ref().zip(view.as_ref()) {
+                    node.trunks.hear(trunked_workers, view.nodes.len());
+                }
                 _tending = (witness.as_ref().zip(view.as_ref()))
                     .map(|(it, view)| spawn_task(tend(shared.clone(), it.0.clone(), view.silence)));
             }

@@ -1,20 +1,17 @@
 //! A node's end of a trunk.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_continuity::PublicKey;
 use baton_host::{Keepalive, TcpStream};
-use futures::future::select;
 use ring::digest::Digest;
 
 use super::Trunk;
-use crate::admission::{Pass, TrunkPass};
+use crate::admission::Pass;
 use crate::connection::Connection;
 use crate::login::Login;
 
-const LOOK: Duration = Duration::from_secs(1);
 /// What a session's connection has by default. A session's own settings can't apply to what it shares.
 const KEEPALIVE: Keepalive = Keepalive {
     idle: Duration::from_secs(15),
@@ -23,8 +20,8 @@ const KEEPALIVE: Keepalive = Keepalive {
     user_timeout: None,
 };
 /// The keepalive sleeps while a reply is unacknowledged, so a trunk also ends once it is ignored for so many
-/// looks. A user timeout would end a frozen proxy's too.
-const IGNORED_LOOKS: u32 = 30;
+/// seconds. A user timeout would end a frozen proxy's too.
+const IGNORED_SECONDS: u32 = 30;
 
 /// What a trunk's caller has shown once, for all of its channels.
 #[derive(Clone, Copy)]
@@ -49,6 +46,11 @@ pub fn accept(
     let (trunk, intake) = Trunk::new(socket.clone(), (tls, early), loans, None);
     socket.set_keepalive(KEEPALIVE);
     let pass = pass.for_trunk(socket, caller);
+    let (standing, limit) = (Arc::downgrade(&pass), login.reception.login_timeout());
+    trunk.mind(move |_, ignored| {
+        ignored < IGNORED_SECONDS
+            && standing.upgrade().is_some_and(|it| it.time_as_stranger() < limit)
+    });
     baton_host::spawn_on(pass.worker, async move || {
         let serve = |channel: TcpStream| {
             if let Some(pass) = pass.admit(&channel) {
@@ -56,16 +58,6 @@ pub fn accept(
                 baton_host::spawn_on(pass.worker(), move || crate::converse(channel, pass, login));
             }
         };
-        let minding = mind(&trunk, &pass, login.reception.login_timeout());
-        select(pin!(trunk.run(intake, serve)), pin!(minding)).await;
+        trunk.run(intake, serve).await;
     });
-}
-
-/// Waits until the trunk's caller is gone, or has been a stranger for longer than `limit`.
-async fn mind(trunk: &Trunk, pass: &TrunkPass, limit: Duration) {
-    let mut ignored = 0;
-    while ignored < IGNORED_LOOKS && pass.time_as_stranger() < limit {
-        baton_host::sleep(LOOK).await;
-        ignored = if trunk.is_ignored() { ignored + 1 } else { 0 };
-    }
 }

@@ -91,7 +91,6 @@ impl Trunk {
         };
         let (sender, pace) = (Sender::unframed(socket.clone(), layer), Pace::default());
         sender.set_pace(pace.clone());
-        sender.set_busy_pace(Duration::from_micros(crate::admission::knob(if pacer.is_some() { "pbusy" } else { "busy" })));
         sender.keep_at_most(BACKLOG_BYTES);
         let pings = pacer.map(|pacer| {
             Mutex::new(Pings { pacer, last: now() - BEAT, is_unanswered: false, writes_to_go: 0 })
@@ -144,6 +143,24 @@ impl Trunk {
     /// Whether the machine at the other end has left something unacknowledged, though it was sent again.
     pub fn is_ignored(&self) -> bool {
         self.socket.silence().is_ignoring
+    }
+
+    /// Calls `look` every second, with the number of looks in a row that have found it [ignored](Self::is_ignored).
+    /// The trunk is closed once that returns false.
+    pub fn mind(self: &Arc<Self>, mut look: impl FnMut(&Self, u32) -> bool + Send + 'static) {
+        let trunk = Arc::downgrade(self);
+        // The first worker has timers anyway. Another would pay for this one each time that it sleeps.
+        baton_host::spawn_on(0, async move || {
+            let mut ignored = 0;
+            loop {
+                baton_host::sleep(Duration::from_secs(1)).await;
+                let Some(trunk) = trunk.upgrade() else { return };
+                ignored = if trunk.is_ignored() { ignored + 1 } else { 0 };
+                if !look(&trunk, ignored) {
+                    return trunk.sender.close();
+                }
+            }
+        });
     }
 
     /// Closes the channels on which nothing has come yet.
