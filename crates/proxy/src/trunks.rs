@@ -52,7 +52,6 @@ struct Line {
 impl Trunks {
     /// Call this at each of the node's views, with the number of its workers if it has offered trunks.
     pub fn hear(&self, workers: Option<u16>, members: usize) {
-        let workers = workers.filter(|_| std::env::var("LANES").as_deref() != Ok("0"));
         let own = baton_host::workers_for_clients();
         let slots = |workers: u16| {
             let most = usize::from(workers).div_ceil(own.len()).clamp(1, TRUNKS_A_WORKER);
@@ -202,10 +201,9 @@ async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::
 fn pacer(node: &Node, place: usize) -> Pacer {
     let (mut congestion, life) = (Congestion::default(), node.life);
     let (hurried, bit) = (node.trunks.hurried.clone(), 1 << (place % u64::BITS as usize));
-    let off = std::env::var("NOPACE").is_ok();
     Box::new(move |round_trip| {
         congestion.hear(life, round_trip);
         let is_hurried = hurried.fetch_and(!bit, Relaxed) & bit != 0;
-        if is_hurried || off { Duration::ZERO } else { congestion.pace() }
+        if is_hurried { Duration::ZERO } else { congestion.pace() }
     })
 }
