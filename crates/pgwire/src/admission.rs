@@ -49,6 +49,8 @@ struct Crowd {
 pub struct Pass {
     door: Arc<Door>,
     worker: usize,
+    /// Whether it counts among that worker's connections.
+    is_load: bool,
     /// `None` once it has a seat.
     stranger: Option<Stranger>,
     /// When its log-in began, and its place if that was in a storm.
@@ -101,7 +103,7 @@ impl Door {
         let worker = trunk.as_ref().map(|it| it.worker).filter(is_fair).unwrap_or(emptiest);
         crowd.per_worker[worker] += 1;
         let (door, stranger) = (self.clone(), Some(stranger));
-        Pass { door, worker, stranger, began: None, place: None, trunk }
+        Pass { door, worker, is_load: true, stranger, began: None, place: None, trunk }
     }
 
     fn is_stormy(&self) -> bool {
@@ -153,6 +155,12 @@ impl Drop for TrunkPass {
 impl Pass {
     pub fn worker(&self) -> usize {
         self.worker
+    }
+
+    /// For a connection that will give its worker hardly any work, and so must keep no session off it.
+    pub(crate) fn count_as_idle(&mut self) {
+        let was_load = std::mem::take(&mut self.is_load);
+        self.door.crowd.lock().per_worker[self.worker] -= usize::from(was_load);
     }
 
     /// The caller of the trunk, if this is for one of its channels.
@@ -251,7 +259,7 @@ impl Drop for Pass {
     fn drop(&mut self) {
         self.trunk.iter().for_each(|trunk| trunk.lose_rider(self.stranger.is_none()));
         let mut crowd = self.door.crowd.lock();
-        crowd.per_worker[self.worker] -= 1;
+        crowd.per_worker[self.worker] -= usize::from(self.is_load);
         crowd.sessions -= usize::from(self.stranger.is_none());
     }
 }

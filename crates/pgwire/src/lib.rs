@@ -128,6 +128,7 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
         Caller::Client(session) => session,
         Caller::Watcher(key, is_third) => {
             let stream = connection.into_stream().0;
+            pass.count_as_idle();
             return Box::pin(watchers.serve(engine, key, is_third, &socket, stream)).await;
         }
         Caller::Trunk(caller) => return trunk::accept(socket, connection, caller, pass, login),
