@@ -63,11 +63,6 @@ pub struct Options {
     #[arg(long, value_name = "MS", env = "BATON_LOG_SLOW_MS")]
     #[arg(default_value_t = baton_node::SLOW_STATEMENT_MS)]
     log_slow_ms: u64,
-    // It doubles a ledger's rate, but is off since it took a third from Ferrowing's. Turn it on where direct
-    // clients lock the same rows in whole transactions. See journal/routing-by-what-happens.md.
-    /// Send direct clients' whole transactions to one node while that serves more, and away from a slow one. Give all nodes the same
-    #[arg(long)]
-    gather_transactions: bool,
     #[command(flatten)]
     tls: TlsOptions,
     /// The certificates of proxies, in PEM, to which their clients may bind their passwords, and whose word --login-rules takes
@@ -156,7 +151,6 @@ fn configure(options: Options) -> Result<Config> {
     config.http = options.http;
     config.slow_statement_ms = options.log_slow_ms;
     config.drain_time = Duration::from_secs(options.drain_seconds);
-    config.transactions.gathers_direct_work = options.gather_transactions;
     config.first_password = baton_secrets::Name::Password.get()?;
     config.clients = clients;
     // A folder that can't be used must not keep the node from serving. Each spill then says why it fails.

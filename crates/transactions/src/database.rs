@@ -104,10 +104,8 @@ pub struct Config {
     /// A contended leaf takes additions while its rows are locked no more than this many times a second.
     /// Each such lock waits for all pending additions, and takes the leaf from its home.
     pub locks_beside_additions: f32,
-    /// Whether direct clients' transactions may all be sent to one node, where they would run faster there.
-    /// That more than doubled a ledger's rate. It is off because its trials cost Ferrowing a third of its rate for many
-    /// seconds. Turn it on for calls that keep passing blocks between nodes (journal/routing-by-what-happens.md).
-    pub gathers_direct_work: bool,
+    /// How many cohesive transactions the planner must have sampled for each member before it draws territories.
+    pub samples_for_territory: usize,
     /// How many inserts must be waiting at one place on average, from several nodes, before they
     /// are posted.
     pub queue_for_posts: f32,
@@ -139,7 +137,7 @@ impl Default for Config {
             round_bytes: 32 << 20,
             contended_rate: 10.0,
             locks_beside_additions: 1.0,
-            gathers_direct_work: false,
+            samples_for_territory: 16,
             queue_for_posts: 1.0,
             placement_period: Duration::from_millis(250),
         }
@@ -166,6 +164,7 @@ impl Config {
             round_bytes: 8 << 10,
             vacuum_delay: Duration::from_millis(500),
             locks_beside_additions: f32::INFINITY,
+            samples_for_territory: 1,
             queue_for_posts: 0.001,
             placement_period: Duration::from_millis(10),
             ..Self::default()
@@ -349,6 +348,7 @@ impl Database {
         node.keep_running(async |node| node.pipeline.run(node).await);
         node.keep_running(async |node| node.pipeline.finish_commits(&node.writers).await);
         node.keep_running(async |node| node.place_leaves().await);
+        node.keep_running(async |node| node.keep_borders().await);
         node.keep_running(async |node| node.sweep().await);
         node.keep_running(async |node| node.wipe_clear_replies().await);
         node.keep_running(async |node| node.end_idle_groups().await);

@@ -19,6 +19,7 @@ use crate::commit::status::{Inquiry, Reports};
 use crate::database::NodeState;
 use crate::errands::cipher::Envelope;
 use crate::errands::placement::{Plan, Samples};
+use crate::errands::territories::{Survey, Territories};
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::line::Note;
@@ -109,6 +110,9 @@ pub enum Message {
     Sealed,
     /// Answer with these rows, for a round of the change feed. From level 3.
     PastRows(u64, Vec<crate::feed::PastRow>),
+    /// From level 3, as is the next.
+    Survey(Survey),
+    Territories(Territories),
 }
 
 /// The questions that await their answers.
@@ -273,6 +277,8 @@ impl NodeState {
             Ok(Message::Cancel(number)) => self.cancel_errand(number),
             Ok(Message::Samples(samples)) => self.errands.routing.receive(from, samples),
             Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),
+            Ok(Message::Survey(survey)) => self.errands.routing.receive_survey(survey),
+            Ok(Message::Territories(it)) => self.errands.routing.adopt_territories(it),
             Ok(Message::Horizon { oldest, latest }) => {
                 self.horizon.hear(from, oldest);
                 self.pipeline.hear_of(latest);

@@ -48,7 +48,6 @@ fn add(id: usize) -> String {
 #[test]
 fn direct_clients_send_their_transactions_to_one_node_and_outlast_it() {
     crate::stage::tell_once(0, None, async |stage| {
-        stage.gather_transactions().await;
         // No trial follows soon on a change of members.
         millis(10_000).await;
         let schema = "CREATE TABLE counter (id int PRIMARY KEY, n int, filler text);

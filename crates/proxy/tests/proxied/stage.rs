@@ -27,7 +27,6 @@ pub struct Stage {
     pub cluster: baton_testbed::Cluster,
     pub nodes: [Process; 3],
     pub proxy: Process,
-    gathers_transactions: std::cell::Cell<bool>,
     /// The entries of all nodes' audit logs, as `Debug` spells them.
     pub audit: Arc<Mutex<Vec<String>>>,
     /// All nodes have these.
@@ -92,7 +91,6 @@ pub fn tell_in_release(
                 cluster: baton_testbed::Cluster::new(8192, Default::default()),
                 nodes: ["node1", "node2", "node3"].map(Process::new),
                 proxy: Process::new("proxy"),
-                gathers_transactions: false.into(),
                 audit: Arc::default(),
                 login_rules: Default::default(),
             };
@@ -141,7 +139,6 @@ impl Stage {
             ..baton_membership::Config::new(id, &storage, &peer, secret)
         });
         config.first_password = Some(PASSWORD.into());
-        config.transactions.gathers_direct_work = self.gathers_transactions.get();
         config.clients.rules = self.login_rules.clone();
         let audit = self.audit.clone();
         let write = move |entry: &AuditEntry<'_>| audit.lock().push(format!("{entry:?}"));
@@ -159,16 +156,6 @@ impl Stage {
 
     pub fn start_proxy_with(&self, memory_bytes: usize) {
         self.start_proxy_as(|config| Config { memory_bytes, ..config });
-    }
-
-    /// Replaces the nodes with ones that gather their direct clients' transactions too.
-    pub async fn gather_transactions(&self) {
-        self.gathers_transactions.set(true);
-        for (number, node) in self.nodes.iter().enumerate() {
-            node.stop().await;
-            self.start_node(number);
-            millis(3000).await;
-        }
     }
 
     /// Replaces the proxy with one that never gathers all sessions.

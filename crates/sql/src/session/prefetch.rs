@@ -15,7 +15,6 @@ use super::Conversation;
 use super::batch::{Batch, Bound};
 use super::hindrance::{Hindrance, Leave};
 use crate::code::Foreseen;
-use crate::engine::Service;
 use crate::environment::Environment;
 use crate::runner::{Habit, Plan, Runner};
 
@@ -23,8 +22,8 @@ use crate::runner::{Habit, Plan, Runner};
 /// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
 const ROUTE_AGAIN: Duration = Duration::from_millis(100);
 
-/// A session asks for the cluster's advice to be kept up at one of this many transactions.
-const ASK_EVERY: u32 = 8;
+/// A direct session tells the placement of one in this many exchanges. Few applications have such a cycle.
+const ASK_EVERY: u32 = 13;
 
 /// The statements that a batch's routines are likely to run, each with the position of its caller.
 pub(super) struct Nested(Vec<(usize, Foreseen)>);
@@ -84,7 +83,11 @@ fn add_to_route(queries: &[Query<'_>], may_add: bool, route: &mut Route<'_>) {
     }
 }
 
-impl Forecast<'_> {
+impl<'b> Forecast<'b> {
+    fn all(&self) -> impl Iterator<Item = &Query<'b>> {
+        self.queries.iter().chain(self.queries.iter().flat_map(|it| &it.nested))
+    }
+
     fn leader(&self) -> Option<&Arc<Habit>> {
         self.queries.iter().find(|it| it.keys.may_be_incomplete()).map(|it| &it.plan.habit)
     }
@@ -92,6 +95,9 @@ impl Forecast<'_> {
     /// With a [leader](Batch::leader), the connection follows the run from now on.
     fn course(&self, may_add: bool, leader: Option<&Habit>) -> Course {
         let Some(mut route) = self.env.service.database.route() else { return Course::Posting };
+        if route.wants_tenants() {
+            self.all().for_each(|it| it.keys.add_tenants(&mut route));
+        }
         add_to_route(&self.queries, may_add, &mut route);
         let Some(leader) = leader else { return route.course() };
         let (course, itinerary) = route.course_with(leader.route.usual());
@@ -106,9 +112,9 @@ impl Forecast<'_> {
 
     /// If the batch [dashes](Batch::dashes), its leaves are gathered.
     pub async fn fetch(&self, dashes: bool) {
-        let Self { env, queries } = self;
+        let env = self.env;
         env.start_clock();
-        let all = || queries.iter().chain(queries.iter().flat_map(|it| &it.nested));
+        let all = || self.all();
         let statement = env.statement();
         // One statement fetches its own blocks just as soon.
         let count = Some(all().count()).filter(|&count| count > 1).unwrap_or(0);
@@ -127,29 +133,25 @@ impl Forecast<'_> {
 impl Conversation<'_> {
     /// Whether a whole transaction that begins now is routed.
     pub(super) fn is_routing(&self) -> bool {
-        let Service { peers, life, .. } = &*self.runner.env.service;
-        self.runner.block.is_idle()
-            && life.view().members.len() > 1
-            && !(peers.host() == Some(life.id()) && self.takes_detours())
-    }
-
-    /// A proxy takes its sessions to the better node itself.
-    fn takes_detours(&self) -> bool {
-        self.link.notes.is_none() && self.runner.env.service.database.gathers_direct_work()
+        self.runner.block.is_idle() && self.runner.env.service.life.view().members.len() > 1
     }
 
     /// Where the cluster would rather have the batch run, whatever its rows are.
-    fn detour(&self, batch: &Batch) -> Option<LifeId> {
+    fn detour(&self, batch: &Batch, may_travel: bool) -> Option<LifeId> {
+        let peers = &self.runner.env.service.peers;
         let uses_rows = |Plan { prepared, .. }: &Plan| {
             prepared.runs_code()
                 || !prepared.relations().is_empty() && !prepared.reads_system_tables()
         };
-        (self.takes_detours() && batch.plans().any(uses_rows)).then_some(())?;
-        let peers = &self.runner.env.service.peers;
+        // A proxy takes its sessions to the better node itself.
+        (self.link.notes.is_none() && batch.plans().any(uses_rows)).then_some(())?;
         if self.routed.replace(self.routed.get().wrapping_add(1)).is_multiple_of(ASK_EVERY) {
-            peers.note_work();
+            match may_travel {
+                true => peers.note_work(),
+                false => peers.note_anchored(ASK_EVERY),
+            }
         }
-        peers.detour()
+        peers.detour().filter(|_| may_travel)
     }
 
     /// A whole transaction is routed first, and again while it waits. If it has `leave`, and another node would
@@ -158,7 +160,7 @@ impl Conversation<'_> {
         let Runner { env, block } = self.runner;
         let (is_routed, may_travel) = (leave != Err(Hindrance::NotRouted), leave.is_ok());
         let dashes = batch.dashes();
-        let detour = may_travel.then(|| self.detour(batch)).flatten();
+        let detour = self.detour(batch, may_travel);
         // The host has all work, so no leaf needs a home.
         if detour.is_some() && env.service.peers.host().is_some() {
             return detour;

@@ -126,25 +126,31 @@ impl Transaction {
         let mut itinerary = connection.0.itinerary.borrow_mut();
         let Some(itinerary) = itinerary.as_mut().filter(|_| !tree.is_fixed()) else { return false };
         itinerary.rows = itinerary.rows.saturating_add(1);
-        let leaf = (itinerary.rows <= MOST_ROWS).then(|| node.forest().guess_leaf(tree, key));
-        let used = leaf.flatten().map(|leaf| LeafUse { leaf, usage });
-        let Some(used) = used.filter(|&used| itinerary.add(node, used)) else { return false };
-        if usage != Usage::Lock || connection.is_errand() {
+        if itinerary.rows > MOST_ROWS {
             return false;
         }
-        let draw = node.draw_of(&[used]);
-        let Some(draw) = draw.filter(|it| itinerary.rank.is_none_or(|known| it.rank < known))
+        let is_drawn = usage == Usage::Lock && !connection.is_errand();
+        let pull = match node.owner_of_key(tree, key) {
+            Some(owner) if is_drawn && itinerary.rank.is_none() => node.pull_of(owner),
+            Some(_) => None,
+            None => {
+                let used = node.forest().guess_leaf(tree, key).map(|leaf| LeafUse { leaf, usage });
+                let news = used.filter(|&used| itinerary.add(node, used) && is_drawn);
+                node.draw_of(news.as_slice()).map(|it| it.pull)
+            }
+        };
+        let Some(pull) = pull.filter(|it| itinerary.rank.is_none_or(|known| it.rank < known))
         else {
             return false;
         };
-        itinerary.rank = Some(draw.rank);
+        itinerary.rank = Some(pull.rank);
         // An ID that the client knows would read as aborted, whatever the home did.
         let has_spent_id = self.xid_if_assigned().is_some_and(|own| connection.has_shown(own))
             && !baton_host::planted!("departure-spends-a-shown-id");
         let is_early = itinerary.may_depart_until.is_some_and(|it| baton_host::now() < it);
         let may_depart = is_early && !has_spent_id && self.check_running().is_ok();
-        itinerary.departure = draw.other_home.filter(|_| may_depart);
-        itinerary.has_missed_a_home = draw.other_home.is_some() && !may_depart;
+        itinerary.departure = pull.other_home.filter(|_| may_depart);
+        itinerary.has_missed_a_home = pull.other_home.is_some() && !may_depart;
         itinerary.departure.is_some()
     }
 }
@@ -181,9 +187,9 @@ impl RouteMemory {
         runs.leaves.push_back(node.draw_of(uses).map(|it| it.used));
         let draws = runs.leaves.iter().flatten().filter_map(|&it| node.draw_of(&[it]));
         let draws = smallvec::SmallVec::<[_; RUNS]>::from_iter(draws);
-        let backers = |home| draws.iter().filter(|it| it.other_home == home).count();
-        let best = draws.iter().min_by_key(|it| (RUNS - backers(it.other_home), it.rank));
+        let backers = |home| draws.iter().filter(|it| it.pull.other_home == home).count();
+        let best = draws.iter().min_by_key(|it| (RUNS - backers(it.pull.other_home), it.pull.rank));
         let is_usual = |count| 2 * count >= runs.leaves.len() && 5 * count >= 4 * draws.len();
-        runs.usual = best.filter(|it| is_usual(backers(it.other_home))).map(|it| it.used);
+        runs.usual = best.filter(|it| is_usual(backers(it.pull.other_home))).map(|it| it.used);
     }
 }

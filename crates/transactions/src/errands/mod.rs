@@ -9,7 +9,8 @@
 //! - `placement`: which leaves are contended, and where their homes are.
 //! - `hub_share`: how many of them one home takes.
 //! - `post_homes`, `spots`, `trail`: which places take posts, what they are called, and which keys they have.
-//! - `routing`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
+//! - `territories`: which tenants' transactions each member runs.
+//! - `routing`, `planning`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
 //! - `itinerary`: the leaves that a transaction turns out to need, and its departure for their home.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
@@ -24,11 +25,13 @@ pub mod itinerary;
 mod lost_receipts;
 pub mod origin;
 pub mod placement;
+mod planning;
 pub mod post_homes;
 pub mod receipts;
 pub mod routing;
 mod sampling;
 pub mod spots;
+pub mod territories;
 mod trail;
 
 use bytes::Bytes;

@@ -1,9 +1,8 @@
 //! Chooses the node for each transaction and each post, by the plan that the oldest member makes (see
-//! `placement` and `post_homes`).
-//!
-//! Every period, each member sends that planner a bounded sample of its transactions' leaves, and
-//! the planner sends back the plan if it has changed. An idle cluster falls silent.
+//! `placement`, `post_homes` and `territories`). A contended leaf outranks a territory, and no leaf of a divided
+//! tree is contended.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,15 +13,15 @@ use parking_lot::Mutex;
 
 use super::hub_share::Load;
 use super::itinerary::Itinerary;
-use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples, Usage};
+use super::placement::{LeafUse, LeafUses, Placed, Plan, Samples, Usage};
 use super::post_homes::{Purpose, Visit};
 use super::sampling::{SAMPLES, SampleId, Sampler};
 use super::spots;
+use super::territories::{Access, Survey, Tenancy, Territories};
 use super::trail::Trail;
+use crate::Database;
 use crate::database::NodeState;
-use crate::peers::Message;
 use crate::spans::successor;
-use crate::{Database, Result};
 
 /// Spots by their names, each with its rank from the hottest.
 type Ranks = HashMap<BlockId, (usize, Placed)>;
@@ -31,10 +30,14 @@ pub struct Routing {
     /// One for each worker, so that they share no mutex.
     routers: Box<[Mutex<Router>]>,
     /// The last plan, and the samples that have come for the next.
-    plan: Mutex<Plan>,
-    arrivals: Mutex<Vec<(LifeId, Samples)>>,
+    pub(super) plan: Mutex<Plan>,
+    pub(super) arrivals: Mutex<Vec<(LifeId, Samples)>>,
+    pub(super) surveys: Mutex<Vec<Survey>>,
+    pub(super) redrawn: tokio::sync::Notify,
+    /// One node has all work, so territories don't count.
+    pub(super) is_gathered: AtomicBool,
     /// Samples that come before then are of sessions that have moved since.
-    outdated_until: Mutex<Instant>,
+    pub(super) outdated_until: Mutex<Instant>,
     /// Gives the waits of all this node's transactions so far.
     load_meter: OnceLock<Box<dyn Fn() -> Load + Send + Sync>>,
 }
@@ -44,7 +47,9 @@ pub struct Routing {
 struct Router {
     ranks: Arc<Ranks>,
     post_homes: Arc<Ranks>,
+    territories: Arc<Territories>,
     transactions: Sampler<LeafUses>,
+    survey: Survey,
     visits: Sampler<Visit>,
     unfit: Vec<BlockId>,
     /// Whether any leaf does.
@@ -74,8 +79,9 @@ fn find_placed(
 impl Default for Routing {
     fn default() -> Self {
         let routers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
-        let (plan, arrivals, outdated_until, load_meter) = Default::default();
-        Self { routers, plan, arrivals, outdated_until, load_meter }
+        let (plan, arrivals, surveys, is_gathered, outdated_until, load_meter) = Default::default();
+        let redrawn = Default::default();
+        Self { routers, plan, arrivals, surveys, redrawn, is_gathered, outdated_until, load_meter }
     }
 }
 
@@ -101,11 +107,29 @@ impl Routing {
         self.arrivals.lock().push((from, samples));
     }
 
+    pub fn adopt_territories(&self, territories: Territories) {
+        let territories = Arc::new(territories);
+        self.routers.iter().for_each(|it| it.lock().territories = territories.clone());
+        self.redrawn.notify_waiters();
+    }
+
+    pub(super) fn territories(&self) -> Arc<Territories> {
+        self.router().territories.clone()
+    }
+
+    fn in_force<'t>(&self, territories: &'t Arc<Territories>) -> Option<&'t Arc<Territories>> {
+        (!territories.is_empty() && !self.is_gathered.load(Relaxed)).then_some(territories)
+    }
+
+    pub fn receive_survey(&self, survey: Survey) {
+        self.surveys.lock().push(survey);
+    }
+
     pub(super) fn add_to_sample(&self, id: &mut SampleId, used: LeafUse) {
         self.router().transactions.reopen(id).push(used);
     }
 
-    fn take_samples(&self, load: Load) -> Samples {
+    pub(super) fn take_samples(&self, load: Load) -> (Samples, Survey) {
         let mut routers = Vec::from_iter(self.routers.iter().map(Mutex::lock));
         let (mut transactions, mut visits): (Vec<_>, Vec<_>) = routers
             .iter_mut()
@@ -115,10 +139,13 @@ impl Routing {
         let (transactions, weight) = Sampler::take_all(&mut transactions);
         let (visits, visit_weight) = Sampler::take_all(&mut visits);
         let unfit = routers.iter_mut().flat_map(|it| std::mem::take(&mut it.unfit)).collect();
-        Samples { weight, transactions, visit_weight, visits, unfit, load }
+        let mut survey = Survey::default();
+        survey.weight = weight;
+        routers.iter_mut().for_each(|it| survey.absorb(std::mem::take(&mut it.survey)));
+        (Samples { weight, transactions, visit_weight, visits, unfit, load }, survey)
     }
 
-    fn load_so_far(&self) -> Load {
+    pub(super) fn load_so_far(&self) -> Load {
         self.load_meter.get().map(|meter| meter()).unwrap_or_default()
     }
 }
@@ -128,6 +155,10 @@ pub struct Route<'d> {
     node: &'d NodeState,
     is_sampled: bool,
     uses: LeafUses,
+    /// `None` unless there are some that count.
+    territories: Option<Arc<Territories>>,
+    tenancy: Tenancy,
+    writes: bool,
 }
 
 impl Database {
@@ -143,9 +174,14 @@ impl Database {
         *self.0.errands.routing.outdated_until.lock() = baton_host::now() + time;
     }
 
-    /// As in [`Config`](crate::Config).
-    pub fn gathers_direct_work(&self) -> bool {
-        self.0.config.gathers_direct_work
+    /// Says whether one node is to have all work.
+    pub fn set_gathered(&self, is_gathered: bool) {
+        self.0.errands.routing.is_gathered.store(is_gathered, Relaxed);
+    }
+
+    /// Whether most of the cluster's writing can be divided by tenant.
+    pub fn has_divisible_work(&self) -> bool {
+        self.0.errands.routing.router().territories.is_most_work
     }
 
     /// Whether the plan has any leaf that takes additions.
@@ -157,14 +193,39 @@ impl Database {
     pub fn route(&self) -> Option<Route<'_>> {
         let router = &mut *self.0.errands.routing.router();
         let is_sampled = router.transactions.chooses_next();
-        let route = Route { node: &self.0, is_sampled, uses: LeafUses::new() };
-        (is_sampled || !router.ranks.is_empty()).then_some(route)
+        let territories = self.0.errands.routing.in_force(&router.territories).cloned();
+        (is_sampled || territories.is_some() || !router.ranks.is_empty()).then(|| {
+            let (uses, tenancy) = Default::default();
+            Route { node: &self.0, is_sampled, uses, territories, tenancy, writes: false }
+        })
     }
 }
 
 impl Route<'_> {
+    pub fn wants_tenants(&self) -> bool {
+        self.is_sampled || self.territories.is_some()
+    }
+
+    /// `tenant` is the part of a key that its first column makes.
+    pub fn add_tenant(&mut self, tree: Tree, tenant: Vec<u8>, access: Access) {
+        if !tree.is_fixed() {
+            self.tenancy.add(tree, tenant, access);
+        }
+    }
+
+    pub fn note_write(&mut self) {
+        self.writes = true;
+    }
+
+    fn is_divided(&self, tree: Tree) -> bool {
+        self.territories.as_ref().is_some_and(|it| it.owner_of_key(tree, &[]).is_some())
+    }
+
     /// Adds the leaf of a row that is read or written by its key. It takes no wait.
     pub fn add_row(&mut self, tree: Tree, key: &[u8], usage: Usage) {
+        if self.is_divided(tree) {
+            return;
+        }
         let forest = self.node.forest();
         // A node that sends a leaf's work away never visits it, and so would not see it split.
         if self.is_sampled {
@@ -182,7 +243,9 @@ impl Route<'_> {
     }
 
     pub fn add_edge(&mut self, tree: Tree) {
-        self.add(LeafUse { leaf: spots::edge(tree), usage: Usage::Lock });
+        if !self.is_divided(tree) {
+            self.add(LeafUse { leaf: spots::edge(tree), usage: Usage::Lock });
+        }
     }
 
     fn add(&mut self, new: LeafUse) {
@@ -198,14 +261,19 @@ impl Route<'_> {
 
     /// `remembered` is a leaf that the transaction is likely to need too. It joins the sample only if that comes true.
     pub fn course_with(self, remembered: Option<LeafUse>) -> (Course, Itinerary) {
-        let Self { node, is_sampled, uses } = self;
+        let Self { node, is_sampled, uses, territories, tenancy, writes } = self;
         let draws = [node.draw_of(&uses), node.draw_of(remembered.as_slice())];
-        let draw = draws.into_iter().flatten().min_by_key(|it| it.rank);
-        let sample =
-            is_sampled.then(|| node.errands.routing.router().transactions.add(uses.clone()));
+        let draw = draws.into_iter().flatten().min_by_key(|it| it.pull.rank);
+        let sample = is_sampled.then(|| {
+            let router = &mut *node.errands.routing.router();
+            router.survey.count(&tenancy, writes);
+            router.transactions.add(uses.clone())
+        });
+        let pull =
+            draw.map(|it| it.pull).or_else(|| node.pull_of(territories?.owner_of(&tenancy)?));
         let course =
-            draw.map_or(Course::Posting, |it| it.other_home.map_or(Course::Home, Course::Away));
-        (course, Itinerary::new(uses, sample, draw.map(|it| it.rank)))
+            pull.map_or(Course::Posting, |it| it.other_home.map_or(Course::Home, Course::Away));
+        (course, Itinerary::new(uses, sample, pull.map(|it| it.rank)))
     }
 }
 
@@ -213,6 +281,12 @@ impl Route<'_> {
 #[derive(Clone, Copy)]
 pub(super) struct Draw {
     pub used: LeafUse,
+    pub pull: Pull,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Pull {
+    /// The lowest wins.
     pub rank: usize,
     /// `None` if its home is this node.
     pub other_home: Option<LifeId>,
@@ -247,7 +321,19 @@ impl NodeState {
         let ranked = uses.iter().filter_map(|&used| Some((used, router.ranks.get(&used.leaf)?)));
         let drawing = ranked.filter(|(used, (_, placed))| placed.attracts(used.usage));
         let (used, (rank, placed)) = drawing.min_by_key(|(_, (rank, _))| *rank)?;
-        Some(Draw { used, rank: *rank, other_home: self.other_home_of(placed) })
+        Some(Draw { used, pull: Pull { rank: *rank, other_home: self.other_home_of(placed) } })
+    }
+
+    /// `None` unless the tree is divided.
+    pub(super) fn owner_of_key(&self, tree: Tree, key: &[u8]) -> Option<LifeId> {
+        let routing = &self.errands.routing;
+        routing.in_force(&routing.router().territories)?.owner_of_key(tree, key)
+    }
+
+    /// That of a territory, unless its owner has died.
+    pub(super) fn pull_of(&self, owner: LifeId) -> Option<Pull> {
+        let other_home = (owner != self.id).then_some(owner);
+        self.life.view().has(owner).then_some(Pull { rank: usize::MAX, other_home })
     }
 
     /// `None` if that is this node.
@@ -347,48 +433,6 @@ impl NodeState {
             let spot = spots::of(tree, key, bounds);
             if router.post_homes.contains_key(&spot) {
                 router.visits.add(Visit { spot, purpose: Purpose::Scan });
-            }
-        }
-    }
-
-    /// Sends samples, and plans while this is the oldest member, until the life ends.
-    pub async fn place_leaves(&self) -> Result<()> {
-        let (routing, config) = (&self.errands.routing, &self.config);
-        let (mut planner, mut told, mut reported) = (None, None, routing.load_so_far());
-        loop {
-            baton_host::sleep(config.placement_period).await;
-            let earlier = std::mem::replace(&mut reported, routing.load_so_far());
-            let (view, samples) = (self.life.view(), routing.take_samples(reported.since(earlier)));
-            let members = Vec::from_iter(view.lives());
-            if members[0] != self.id {
-                if !samples.transactions.is_empty() || !samples.visits.is_empty() {
-                    self.tell(members[0], &Message::Samples(samples));
-                }
-                continue;
-            }
-            let planner = planner.get_or_insert_with(|| Planner::new(config, &routing.plan.lock()));
-            let mut arrivals = std::mem::take(&mut *routing.arrivals.lock());
-            arrivals.push((self.id, samples));
-            if baton_host::now() < *routing.outdated_until.lock() {
-                *planner = Planner::new(config, &Plan::default());
-                arrivals.clear();
-            }
-            planner.hasten(arrivals.iter_mut().map(|(_, samples)| samples));
-            for (from, samples) in arrivals {
-                planner.count(from, &samples);
-                baton_host::yield_now().await;
-            }
-            let (was_idle, plan) = (planner.is_idle(), planner.plan(&members));
-            if was_idle && routing.plan.lock().is_empty() {
-                continue;
-            }
-            let home = |it: &Placed| (it.leaf, it.home, it.attracts_readers, it.takes_additions);
-            let homes = [&plan.leaves, &plan.posts].map(|it| Vec::from_iter(it.iter().map(home)));
-            let news = Some((view.number, homes));
-            if std::mem::replace(&mut told, news) != told {
-                let message = Message::Plan(plan.clone());
-                members[1..].iter().for_each(|&member| self.tell(member, &message));
-                routing.adopt(plan);
             }
         }
     }

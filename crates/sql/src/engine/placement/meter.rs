@@ -21,6 +21,7 @@ const MOST_BUSY: f32 = 0.7;
 pub(super) struct Meter {
     at: Instant,
     contests: u64,
+    anchored: u64,
     worked: Duration,
     waits: WaitClass,
     traffic: Traffic,
@@ -39,6 +40,8 @@ impl Meter {
         let (contests, waits, traffic) =
             (peers.database.contests(), peers.waits.total().of_clients(), peers.cache.traffic());
 
+        let anchored = peers.placement.anchored.load(std::sync::atomic::Ordering::Relaxed);
+
         let rate = |now: u64, then: u64| now.saturating_sub(then) as f32 / elapsed.as_secs_f32();
         let waited = |causes: &[Cause]| {
             let each =
@@ -53,6 +56,7 @@ impl Meter {
         let delays = for_blocks + for_answers + for_storage + waited(&[Admission]);
         let flow = Flow {
             transactions: rate(waits.transactions, self.waits.transactions),
+            anchored: rate(anchored, self.anchored),
             work: worked.saturating_sub(self.worked).div_duration_f32(elapsed),
             misses: if traffic.has_spare_room { 0.0 } else { read },
             received,
@@ -81,9 +85,10 @@ impl Meter {
             sessions: peers.sessions.len() as u32,
             workers,
             is_congested: peers.life.is_congested(),
+            is_divisible: peers.database.has_divisible_work(),
             flow,
         };
-        *self = Self { at: baton_host::now(), contests, worked, waits, traffic, report };
+        *self = Self { at: baton_host::now(), contests, anchored, worked, waits, traffic, report };
         report
     }
 }

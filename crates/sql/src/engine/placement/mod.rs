@@ -46,6 +46,7 @@ pub(crate) struct Placement {
     host: AtomicU32,
     /// That of the advice, with its percentage in the lowest byte.
     detour: AtomicU64,
+    anchored: AtomicU64,
 }
 
 #[derive(Default)]
@@ -96,6 +97,11 @@ impl Peers {
         let life = LifeId((packed >> 8) as u32);
         (baton_host::random_u64() % 100 < packed & 0xff && self.life.view().has(life))
             .then_some(life)
+    }
+
+    /// Counts exchanges of direct sessions that no other node could have run.
+    pub fn note_anchored(&self, count: u32) {
+        self.placement.anchored.fetch_add(count.into(), Relaxed);
     }
 
     /// Call it now and then while sessions could follow advice. It has that kept up to date if they are busy.
@@ -158,6 +164,7 @@ impl Peers {
         {
             self.cache.stand_by_for(host);
         }
+        self.database.set_gathered(!advice.shares.hosts.is_empty());
         self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
         self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);

@@ -3,6 +3,7 @@
 //! Neither way is always better: clients that never pause fill any node, and a full node may still beat three
 //! that trade blocks. So each change is a *trial*, and is undone if it serves worse. A trial costs the clients
 //! some of a second's work, so the next waits until the load has changed, or the longer the more this one cost.
+//! One that is unlikely to win waits until the load has lasted, and so has a warm cluster to beat.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,6 +27,17 @@ const SHARING: f32 = 0.15;
 const TOO_MUCH_WORK: f32 = 2.0;
 const TOO_MANY_MISSES: f32 = 0.5;
 
+/// Nor if so many exchanges can't leave their nodes, for each transaction.
+const TOO_ANCHORED: f32 = 0.5;
+/// Spread work takes about twice the processor time. So a host is a long shot if that fills so many nodes.
+const LONG_SHOT: f32 = 2.0;
+/// So is spreading, unless the host has this many transactions waiting for each that it works on.
+const OVERLOADED: f32 = 5.0;
+/// A load has lasted after this long without a lull.
+const LASTED: Duration = Duration::from_secs(10);
+/// It is still beginning while its work grows by this factor within one measurement.
+const GROWING: f32 = 1.25;
+
 /// A node's processor is full if its workers are busy for this share of their time. Less says little, since a
 /// fuller node batches more.
 const BUSY: f32 = 0.92;
@@ -42,6 +54,8 @@ const A_MOVE: Duration = Duration::from_millis(2);
 /// It goes on for up to this long while its rate rises by this factor in each measurement, as caches fill.
 const LONGEST_TRIAL: Duration = Duration::from_secs(5);
 const RISING: f32 = 1.08;
+/// Nodes that have stood by take this long to fetch their blocks, in which only a hopeless trial ends.
+const WARMING: Duration = Duration::from_millis(1200);
 /// A host's death delays more clients, so it must serve so many times as much as all nodes do. Or else it
 /// must serve as much with shorter waits, and with its workers at most this busy.
 const WORTH_THE_PAUSE: f32 = 1.12;
@@ -76,6 +90,9 @@ pub(super) struct Gathering {
     doubts: u32,
     /// The least that a transaction has waited for storage, on this host or just before.
     least_for_storage: Option<f32>,
+    is_divisible: bool,
+    /// When the load was last too light to be worth any moves, or else when it was first measured.
+    lull: Option<Instant>,
 }
 
 struct Trial {
@@ -84,12 +101,15 @@ struct Trial {
     before: Flow,
     measured_from: Instant,
     best: Option<Flow>,
+    /// The load had lasted, so `before` is what that way really gives.
+    is_fair: bool,
 }
 
 struct Verdict {
     at: Instant,
     /// How many trials in a row have been undone, for one load.
     failures: u32,
+    is_fair: bool,
     winner: Flow,
     loser: Flow,
 }
@@ -110,7 +130,8 @@ impl Flow {
 
 impl Verdict {
     fn end(&self) -> Instant {
-        let lead = self.winner.lead_over(&self.loser).clamp(1.0, 8.0);
+        let most = if self.is_fair || self.failures > 0 { 8.0 } else { 1.0 };
+        let lead = self.winner.lead_over(&self.loser).clamp(1.0, most);
         let rest =
             SHORTEST_REST.mul_f32(lead * lead) * (1 << self.failures.saturating_sub(1).min(6));
         self.at + rest.min(LONGEST_REST)
@@ -161,6 +182,16 @@ impl Gathering {
         *self = Self { host, successor, verdict, no_trial_until, ..Self::default() };
     }
 
+    /// What all nodes gave before they had territories says nothing of what they can give now.
+    fn note_territories(&mut self, is_divisible: bool) {
+        if !std::mem::replace(&mut self.is_divisible, is_divisible) && is_divisible {
+            self.verdict = None;
+            if self.trial.take_if(|it| it.former.is_none()).is_some() {
+                self.host = None;
+            }
+        }
+    }
+
     pub fn is_recovering(&self, now: Instant) -> bool {
         now < self.no_trial_until
     }
@@ -176,17 +207,23 @@ impl Gathering {
         } else if has_new_members {
             self.note_new_members(now);
         }
+        self.note_territories(reports.iter().any(|it| it.1.is_divisible));
         let sessions = reports.iter().map(|it| it.1.sessions).sum::<u32>();
         let workers = reports.iter().map(|it| it.1.workers).max().unwrap_or(0);
         if sessions > MOST_SESSIONS.0.min(MOST_SESSIONS.1 * workers) {
             *self = Self { no_trial_until: self.no_trial_until, ..Self::default() };
-        } else if let Some([all, own]) = self.measure(now, reports) {
+        } else if let Some(([all, own], is_growing)) = self.measure(now, reports) {
+            if self.is_anchored(all, own) && self.host.take().is_some() {
+                rare!("placement: the host's work can't come to it");
+                self.trial = None;
+            }
             let host = report_of(reports, self.host);
             let is_full = host.is_some_and(|it| self.is_full(own, it));
             let is_at_ease =
                 !is_full && host.is_some_and(|it| own.work < AT_EASE * it.workers as f32);
             match self.trial.take() {
                 Some(trial) => self.judge(now, trial, all, is_full, is_at_ease),
+                None if is_growing && self.host.is_none() => {}
                 None => self.consider(now, reports, all, is_full, sessions),
             }
         }
@@ -199,8 +236,12 @@ impl Gathering {
         self.host.into_iter().chain(self.successor).collect()
     }
 
-    fn measure(&mut self, now: Instant, reports: &Reports) -> Option<[Flow; 2]> {
+    /// The means of the window, and whether the load has grown within it.
+    fn measure(&mut self, now: Instant, reports: &Reports) -> Option<([Flow; 2], bool)> {
         let all = Flow::of_all(reports);
+        if self.lull.is_none() || all.waits < LEAST_WAITING && self.trial.is_none() {
+            self.lull = Some(now);
+        }
         if self.trial.as_ref().map_or(all.transactions == 0.0, |it| now < it.measured_from) {
             self.window.clear();
             return None;
@@ -208,8 +249,16 @@ impl Gathering {
         self.window.push_back([all, report_of(reports, self.host).unwrap_or_default().flow]);
         let mean = |at: usize| Flow::sum(self.window.iter().map(|it| it[at]), 1.0 / WINDOW as f32);
         let means = (self.window.len() == WINDOW).then(|| [mean(0), mean(1)])?;
-        self.window.pop_front();
-        Some(means)
+        let [first, _] = self.window.pop_front()?;
+        Some((means, all.work > GROWING * first.work))
+    }
+
+    fn is_anchored(&self, all: Flow, host: Flow) -> bool {
+        all.waits >= LEAST_WAITING && all.each(all.anchored - host.anchored) > TOO_ANCHORED
+    }
+
+    fn has_lasted(&self, now: Instant) -> bool {
+        self.lull.is_some_and(|it| now >= it + LASTED)
     }
 
     fn is_full(&mut self, flow: Flow, host: Report) -> bool {
@@ -236,41 +285,56 @@ impl Gathering {
         if let Some(verdict) = self.verdict.as_mut().filter(|it| now < it.at + CALM) {
             return verdict.winner = all;
         }
-        let is_settled = self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
+        let is_overloaded = is_full && all.delays > OVERLOADED * all.work;
+        // What overloads a host after a lull may be another load, however alike their figures are.
+        let is_new =
+            is_overloaded && self.verdict.as_ref().is_none_or(|it| Some(it.at) < self.lull);
+        let is_settled = !is_new && self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
+        let has_lasted = self.has_lasted(now);
         let other = match self.host {
             _ if is_settled || self.is_recovering(now) => None,
-            Some(_) => is_full.then_some(None),
-            None => Self::host_worth_a_trial(reports, all).map(Some),
+            Some(_) => (is_overloaded || is_full && has_lasted).then_some(None),
+            None => self.host_worth_a_trial(reports, all, has_lasted).map(Some),
         };
         self.doubts = if other.is_some() { self.doubts + 1 } else { 0 };
         let is_first = self.host.is_none() && self.verdict.is_none();
-        if let Some(host) = other.filter(|_| is_first || self.doubts >= LASTING) {
+        if let Some(host) = other
+            .filter(|_| is_first || self.doubts >= if is_new { WINDOW as u32 } else { LASTING })
+        {
             match host {
                 Some(_) => rare!("placement: a host is tried"),
                 None => rare!("placement: a full host lets its sessions go"),
             }
             let former = std::mem::replace(&mut self.host, host);
             let measured_from = now + SETTLING + A_MOVE * sessions;
-            self.trial = Some(Trial { former, before: all, measured_from, best: None });
+            self.trial =
+                Some(Trial { former, before: all, measured_from, best: None, is_fair: has_lasted });
             self.least_for_storage = Some(all.each(all.for_storage));
             self.doubts = 0;
         }
     }
 
-    fn host_worth_a_trial(reports: &Reports, all: Flow) -> Option<LifeId> {
+    fn host_worth_a_trial(&self, reports: &Reports, all: Flow, has_lasted: bool) -> Option<LifeId> {
         let host =
             best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&reports.len()))?;
         let sharing = all.from_afar / all.waits;
-        let work_left = all.work * (1.0 - sharing).max(0.25);
+        let workers = report_of(reports, Some(host))?.workers as f32;
+        // Divided work wastes little, so no host that it filled could beat all nodes.
+        let has_room = match self.is_divisible {
+            true => all.work < AT_EASE * workers,
+            false => all.work * (1.0 - sharing).max(0.25) < TOO_MUCH_WORK * workers,
+        };
         (all.from_afar >= LEAST_WAITING
             && sharing > SHARING
-            && work_left < TOO_MUCH_WORK * report_of(reports, Some(host))?.workers as f32
+            && has_room
+            && (has_lasted || all.work < LONG_SHOT * workers)
+            && !self.is_anchored(all, report_of(reports, Some(host))?.flow)
             && all.misses <= TOO_MANY_MISSES * all.received)
             .then_some(host)
     }
 
     fn judge(&mut self, now: Instant, trial: Trial, all: Flow, is_full: bool, is_at_ease: bool) {
-        let Trial { former, before, measured_from, best } = trial;
+        let Trial { former, before, measured_from, best, is_fair } = trial;
         self.window.clear();
         let has_room = self.host.is_some() && !is_full;
         let has_won = match self.host {
@@ -282,14 +346,17 @@ impl Gathering {
             None => before.lead_over(&all) < WORTH_THE_PAUSE,
         };
         if has_won {
-            return self.conclude(now, all, before, false);
+            return self.conclude(now, all, before, false, is_fair || !is_full);
         }
         let is_rising = match best {
             None => has_room || all.lead_over(&before) > HOPELESS,
             Some(best) => all.lead_over(&best) > RISING,
         };
         // It has yet to show what it can do.
-        let is_fetching = self.host.is_some() && all.from_afar > SHARING * all.waits;
+        let is_fetching = match self.host {
+            Some(_) => all.from_afar > SHARING * all.waits,
+            None => now < measured_from + WARMING,
+        };
         if (is_rising || is_fetching && (has_room || all.lead_over(&before) > HOPELESS))
             && now < measured_from + LONGEST_TRIAL
         {
@@ -301,14 +368,21 @@ impl Gathering {
         if former.is_none() && before.lead_over(&best) > COLLAPSE {
             self.no_trial_until = now + AFTER_A_COLLAPSE;
         }
-        self.conclude(now, before, best, true);
+        self.conclude(now, before, best, true, is_fair);
     }
 
-    fn conclude(&mut self, now: Instant, winner: Flow, loser: Flow, is_undone: bool) {
+    fn conclude(
+        &mut self,
+        now: Instant,
+        winner: Flow,
+        loser: Flow,
+        is_undone: bool,
+        is_fair: bool,
+    ) {
         let earlier =
             self.verdict.as_ref().filter(|it| now >= it.end()).map_or(0, |it| it.failures);
         let failures = if is_undone { earlier + 1 } else { 0 };
-        self.verdict = Some(Verdict { at: now, failures, winner, loser });
+        self.verdict = Some(Verdict { at: now, failures, is_fair, winner, loser });
         let (host, lead) = (self.host.map(|it| it.0), winner.lead_over(&loser));
         tracing::info!(?host, is_undone, lead, "a trial of where sessions run has ended");
     }

@@ -49,6 +49,8 @@ pub(crate) struct Report {
     pub workers: u32,
     /// Its packets stand in a queue.
     pub is_congested: bool,
+    /// Most of the cluster's writing has territories to go to.
+    pub is_divisible: bool,
     pub flow: Flow,
 }
 
@@ -56,6 +58,8 @@ pub(crate) struct Report {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Flow {
     pub transactions: f32,
+    /// Exchanges of direct sessions that no other node could have run.
+    pub anchored: f32,
     /// Its workers' time.
     pub work: f32,
     /// Blocks that it has read into a cache with no spare room, and those that other nodes have sent it.
@@ -95,6 +99,7 @@ impl Flow {
     fn sum(flows: impl Iterator<Item = Self>, factor: f32) -> Self {
         flows.fold(Self::default(), |sum, it| Self {
             transactions: sum.transactions + factor * it.transactions,
+            anchored: sum.anchored + factor * it.anchored,
             work: sum.work + factor * it.work,
             misses: sum.misses + factor * it.misses,
             received: sum.received + factor * it.received,

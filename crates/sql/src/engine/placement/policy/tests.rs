@@ -32,7 +32,7 @@ fn with_room() -> Flow {
 
 fn report(sessions: u32, flow: Flow) -> Report {
     let crowd = Crowd { cached_blocks: 100, ..Crowd::default() };
-    Report { crowd, sessions, workers: WORKERS, is_congested: false, flow }
+    Report { crowd, sessions, workers: WORKERS, flow, ..Report::default() }
 }
 
 impl Cluster {
