@@ -324,6 +324,9 @@ impl Cluster {
             clients.extend((0..4).map(|_| baton_host::spawn_task(sql::tell_times(self.clone()))));
             clients.push(baton_host::spawn_task(sql::set_clocks(self.clone())));
         }
+        if self.scenario.has_tenants {
+            clients.push(baton_host::spawn_task(sql::keep_shops(self.clone())));
+        }
         if self.scenario.has_lodgers {
             clients.extend((0..3).map(|_| baton_host::spawn_task(sql::keep_notes(self.clone()))));
             clients.push(baton_host::spawn_task(sql::copy_databases(self.clone())));

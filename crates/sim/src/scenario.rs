@@ -53,6 +53,8 @@ pub enum Workload {
     Notifications,
     /// Some clients keep temporary tables, and one copies and drops a database.
     Lodgers,
+    /// Some clients keep shops that share nothing, and so are divided among the nodes.
+    Tenants,
     /// The registers are partitioned. Other rows move between partitions that come and go, under a policy.
     Partitions,
     /// Functions and triggers, on nodes where every sort, grouping and queued trigger spills.
@@ -126,6 +128,7 @@ pub struct Scenario {
     pub has_listeners: bool,
     pub has_subscribers: bool,
     pub has_lodgers: bool,
+    pub has_tenants: bool,
     pub sets_clocks: bool,
     pub shifts_sessions: bool,
     pub has_successors: bool,
@@ -208,6 +211,7 @@ impl Scenario {
             has_listeners: false,
             has_subscribers: false,
             has_lodgers: false,
+            has_tenants: false,
             sets_clocks: false,
             shifts_sessions: false,
             has_successors: false,
@@ -259,6 +263,7 @@ impl Scenario {
             has_listeners: false,
             has_subscribers: false,
             has_lodgers: false,
+            has_tenants: false,
             sets_clocks: false,
             shifts_sessions: false,
             has_successors: false,
@@ -324,6 +329,11 @@ impl Scenario {
             }
             Workload::Clocks => Self { sets_clocks: true, ..self.with_proxy_and_no_disaster() },
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
+            Workload::Tenants => Self {
+                has_tenants: true,
+                tiny_transaction_limits: true,
+                ..self.with_proxy_and_no_disaster()
+            },
             Workload::Archived => {
                 Self { has_archive: self.stack == Stack::Sql, ends_in_disaster: false, ..self }
             }

@@ -122,6 +122,15 @@ fn the_cluster_keeps_its_promises_while_sessions_gather_and_leave_a_slow_node() 
 }
 
 #[test]
+fn the_cluster_keeps_its_promises_while_tenants_have_territories() {
+    let marks =
+        passes(&Sweep { workload: Workload::Tenants, ..Sweep::new(Stack::Sql, 0..12) }).marks;
+    for mark in ["territories: the work is divided", "tree-cut-ahead-of-inserts"] {
+        assert!(marks.contains_key(mark), "{mark} was not reached");
+    }
+}
+
+#[test]
 fn a_proxy_that_drops_or_doubles_a_transaction_is_noticed() {
     let is_caught = |bug: &str, checkers: &[Checker]| {
         (0..100).any(|seed| {

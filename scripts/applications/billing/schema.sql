@@ -24,12 +24,12 @@ INSERT INTO audit (firm, action, amount) SELECT firm, 'issue', total FROM invoic
 -- Each firm's invoices are numbered without gaps.
 CREATE FUNCTION issue(by_firm text, to_client int, items int, price int) RETURNS int LANGUAGE plpgsql AS $$
 DECLARE
-    next int;
+    made int;
 BEGIN
-    UPDATE firm SET invoices = invoices + 1, billed = billed + items * price WHERE firm = by_firm RETURNING invoices INTO STRICT next;
-    INSERT INTO invoice (firm, number, client, total) VALUES (by_firm, next, to_client, items * price);
-    INSERT INTO item SELECT by_firm, next, n, 'Hours of week ' || n, price FROM generate_series(1, items) n;
+    UPDATE firm SET invoices = invoices + 1, billed = billed + items * price WHERE firm = by_firm RETURNING invoices INTO STRICT made;
+    INSERT INTO invoice (firm, number, client, total) VALUES (by_firm, made, to_client, items * price);
+    INSERT INTO item SELECT by_firm, made, n, 'Hours of week ' || n, price FROM generate_series(1, items) n;
     UPDATE client SET owed = owed + items * price WHERE firm = by_firm AND client = to_client;
     INSERT INTO audit (firm, action, amount) VALUES (by_firm, 'issue', items * price);
-    RETURN next;
+    RETURN made;
 END $$;

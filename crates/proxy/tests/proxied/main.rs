@@ -23,6 +23,7 @@ mod receipts;
 mod resets;
 mod stage;
 mod standing;
+mod territories;
 mod timeouts;
 mod times;
 mod trunks;

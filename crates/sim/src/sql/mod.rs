@@ -13,6 +13,7 @@ mod program;
 mod session;
 mod statement;
 mod subscribers;
+mod tenants;
 mod times;
 mod transfers;
 
@@ -46,6 +47,7 @@ pub use program::{Delivery, Program};
 pub use session::Session;
 pub use statement::Statement;
 pub(crate) use subscribers::subscriber;
+pub(crate) use tenants::keep_shops;
 pub(crate) use times::{set_clocks, tell_times};
 
 /// Connects to `node`, or to any node or proxy, however long that takes.
@@ -103,6 +105,7 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let code =
         code.chain(listeners::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_listeners));
     let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
+    let code = code.chain(tenants::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_tenants));
     let code = code.chain(times::SCHEMA.iter().copied().filter(|_| cluster.scenario.sets_clocks));
     let code = code
         .chain(subscribers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_subscribers));
