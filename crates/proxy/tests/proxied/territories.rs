@@ -29,10 +29,11 @@ async fn pool(stage: &Stage) -> Vec<Raw> {
 }
 
 /// Any client serves any shop. Returns how many sales they made.
-async fn sell(pool: &mut [Raw], function: &str, meanwhile: impl Future<Output = ()>) -> usize {
+async fn sell(pool: &mut [Raw], functions: &[&str], meanwhile: impl Future<Output = ()>) -> usize {
     let (is_over, count) = (&Cell::new(false), &Cell::new(0));
     let work = async |client: &mut Raw| {
         while !is_over.get() {
+            let function = functions[below(functions.len())];
             let replies = client.say(&format!("SELECT {function}('{}')", 1 + below(9))).await;
             assert!(replies.ends_with("C Z(I)"), "{replies}");
             count.update(|count| count + 1);
@@ -62,9 +63,9 @@ async fn counts(stage: &Stage) -> Vec<[usize; 2]> {
 }
 
 /// Requires that each node runs a good part of a second's sales, and that hardly a block moves.
-async fn sell_apart(stage: &Stage, pool: &mut [Raw], function: &str) -> usize {
+async fn sell_apart(stage: &Stage, pool: &mut [Raw], functions: &[&str]) -> usize {
     let before = counts(stage).await;
-    let sales = sell(pool, function, millis(1000)).await;
+    let sales = sell(pool, functions, millis(1000)).await;
     for ([blocks, errands], then) in counts(stage).await.into_iter().zip(before) {
         let (blocks, errands) = (blocks - then[0], errands - then[1]);
         assert!(blocks < sales / 20 && errands > sales / 8, "{blocks}, {errands} of {sales}");
@@ -76,15 +77,15 @@ async fn sell_apart(stage: &Stage, pool: &mut [Raw], function: &str) -> usize {
 fn shops_that_share_leaves_get_nodes_and_leaves_of_their_own_and_outlast_a_node() {
     tell_against(&["borders-are-not-cut"], async |stage| {
         let pool = &mut pool(stage).await;
-        let mut sales = sell(pool, "sell", millis(3000)).await;
-        sales += sell_apart(stage, pool, "sell").await;
+        let mut sales = sell(pool, &["sell"], millis(3000)).await;
+        sales += sell_apart(stage, pool, &["sell"]).await;
         let crash = async {
             millis(100).await;
             stage.nodes[0].machine.kill();
             millis(3000).await;
         };
-        sales += sell(pool, "sell", crash).await;
-        sales += sell_apart(stage, pool, "sell").await;
+        sales += sell(pool, &["sell"], crash).await;
+        sales += sell_apart(stage, pool, &["sell"]).await;
         let sums = "SELECT (SELECT sum(sales) FROM shop) || ' ' || (SELECT sum(sales) FROM till)";
         assert_eq!(pool[0].value(sums).await, format!("{sales} {sales}"));
     });
@@ -94,8 +95,8 @@ fn shops_that_share_leaves_get_nodes_and_leaves_of_their_own_and_outlast_a_node(
 fn a_call_whose_shop_nobody_foresaw_departs_for_its_territory() {
     tell(async |stage| {
         let pool = &mut pool(stage).await;
-        sell(pool, "sell", millis(3000)).await;
-        sell_apart(stage, pool, "sell_by_name").await;
+        sell(pool, &["sell"], millis(3000)).await;
+        sell_apart(stage, pool, &["sell", "sell_by_name"]).await;
         assert!(times_reached("errand: it departs for a row that was not foreseen") > 100);
     });
 }
@@ -103,7 +104,7 @@ fn a_call_whose_shop_nobody_foresaw_departs_for_its_territory() {
 #[test]
 fn before_finalize_there_are_no_territories() {
     tell_at_the_level_before(async |stage| {
-        sell(&mut pool(stage).await, "sell", millis(2000)).await;
+        sell(&mut pool(stage).await, &["sell"], millis(2000)).await;
         assert_eq!(times_reached("territories: the work is divided"), 0);
     });
 }

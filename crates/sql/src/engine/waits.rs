@@ -82,6 +82,13 @@ impl Waits {
         sum
     }
 
+    /// All that it has run, for its clients and as errands.
+    pub(crate) fn of_all(&self) -> WaitClass {
+        let mut sum = WaitClass::default();
+        self.classes.as_flattened().iter().for_each(|class| sum.add(class));
+        sum
+    }
+
     /// What the planner of homes goes by.
     pub(crate) fn load(&self) -> Load {
         let waited = |cause: Cause| {

@@ -95,10 +95,14 @@ impl<'b> Forecast<'b> {
     /// With a [leader](Batch::leader), the connection follows the run from now on.
     fn course(&self, may_add: bool, leader: Option<&Habit>) -> Course {
         let Some(mut route) = self.env.service.database.route() else { return Course::Posting };
-        if route.wants_tenants() {
-            self.all().for_each(|it| it.keys.add_tenants(&mut route));
+        for query in self.all() {
+            if route.wants_tenants() {
+                query.keys.add_tenants(&mut route);
+            }
         }
-        add_to_route(&self.queries, may_add, &mut route);
+        if route.wants_leaves() {
+            add_to_route(&self.queries, may_add, &mut route);
+        }
         let Some(leader) = leader else { return route.course() };
         let (course, itinerary) = route.course_with(leader.route.usual());
         self.env.connection.follow(itinerary);

@@ -159,6 +159,7 @@ pub struct Route<'d> {
     territories: Option<Arc<Territories>>,
     tenancy: Tenancy,
     writes: bool,
+    wants_leaves: bool,
 }
 
 impl Database {
@@ -194,16 +195,31 @@ impl Database {
         let router = &mut *self.0.errands.routing.router();
         let is_sampled = router.transactions.chooses_next();
         let territories = self.0.errands.routing.in_force(&router.territories).cloned();
-        (is_sampled || territories.is_some() || !router.ranks.is_empty()).then(|| {
+        let wants_leaves = is_sampled || !router.ranks.is_empty();
+        (wants_leaves || territories.is_some()).then(|| {
             let (uses, tenancy) = Default::default();
-            Route { node: &self.0, is_sampled, uses, territories, tenancy, writes: false }
+            Route {
+                node: &self.0,
+                is_sampled,
+                uses,
+                territories,
+                tenancy,
+                writes: false,
+                wants_leaves,
+            }
         })
     }
 }
 
 impl Route<'_> {
+    /// Whether any more of them could matter.
     pub fn wants_tenants(&self) -> bool {
-        self.is_sampled || self.territories.is_some()
+        let is_open = |it: &Arc<Territories>| it.owner_of_writes(&self.tenancy).is_none();
+        self.is_sampled || self.territories.as_ref().is_some_and(is_open)
+    }
+
+    pub fn wants_leaves(&self) -> bool {
+        self.wants_leaves
     }
 
     /// `tenant` is the part of a key that its first column makes.
@@ -261,7 +277,7 @@ impl Route<'_> {
 
     /// `remembered` is a leaf that the transaction is likely to need too. It joins the sample only if that comes true.
     pub fn course_with(self, remembered: Option<LeafUse>) -> (Course, Itinerary) {
-        let Self { node, is_sampled, uses, territories, tenancy, writes } = self;
+        let Self { node, is_sampled, uses, territories, tenancy, writes, .. } = self;
         let draws = [node.draw_of(&uses), node.draw_of(remembered.as_slice())];
         let draw = draws.into_iter().flatten().min_by_key(|it| it.pull.rank);
         let sample = is_sampled.then(|| {

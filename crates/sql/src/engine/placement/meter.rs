@@ -1,5 +1,6 @@
 //! Turns this node's running totals into a [`Report`].
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_cache::Traffic;
@@ -24,6 +25,7 @@ pub(super) struct Meter {
     anchored: u64,
     worked: Duration,
     waits: WaitClass,
+    with_errands: WaitClass,
     traffic: Traffic,
     report: Report,
 }
@@ -37,17 +39,17 @@ impl Meter {
         let workers = baton_host::workers_for_clients();
         let worked =
             workers.clone().map(|it| baton_host::worker_times(it).working).sum::<Duration>();
-        let (contests, waits, traffic) =
-            (peers.database.contests(), peers.waits.total().of_clients(), peers.cache.traffic());
-
-        let anchored = peers.placement.anchored.load(std::sync::atomic::Ordering::Relaxed);
+        let (contests, traffic) = (peers.database.contests(), peers.cache.traffic());
+        let (anchored, total) = (peers.placement.anchored.load(Relaxed), peers.waits.total());
+        let (waits, with_errands) = (total.of_clients(), total.of_all());
 
         let rate = |now: u64, then: u64| now.saturating_sub(then) as f32 / elapsed.as_secs_f32();
-        let waited = |causes: &[Cause]| {
-            let each =
-                |&it: &Cause| rate(waits.micros[it as usize], self.waits.micros[it as usize]);
+        let rise = |now: &WaitClass, then: &WaitClass, causes: &[Cause]| {
+            let each = |&it: &Cause| rate(now.micros[it as usize], then.micros[it as usize]);
             causes.iter().map(each).sum::<f32>() / 1e6
         };
+        let waited = |causes: &[Cause]| rise(&waits, &self.waits, causes);
+        let waited_here = |causes: &[Cause]| rise(&with_errands, &self.with_errands, causes);
         let (read, received) =
             (rate(traffic.read, self.traffic.read), rate(traffic.received, self.traffic.received));
         let for_blocks = waited(&[Block, Descent, Split]);
@@ -66,6 +68,8 @@ impl Meter {
                 + for_answers,
             for_storage,
             delays,
+            for_rows: waited_here(&[Lock]),
+            shared: waited_here(&[Block, Descent, Split, Question, Sequence]),
         };
         let latest = rate(contests, self.contests);
         let fading = (-elapsed.div_duration_f32(MEMORY)).exp();
@@ -88,7 +92,16 @@ impl Meter {
             is_divisible: peers.database.has_divisible_work(),
             flow,
         };
-        *self = Self { at: baton_host::now(), contests, anchored, worked, waits, traffic, report };
+        *self = Self {
+            at: baton_host::now(),
+            contests,
+            anchored,
+            worked,
+            waits,
+            with_errands,
+            traffic,
+            report,
+        };
         report
     }
 }

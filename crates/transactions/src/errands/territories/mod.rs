@@ -149,11 +149,19 @@ impl Territories {
         Some(self.borders.get(position(&self.borders, key))?.1)
     }
 
-    /// The owner of the transaction's first write to a divided tree, or else of its first read that is worth the way.
-    pub fn owner_of(&self, Tenancy(uses): &Tenancy) -> Option<LifeId> {
-        let written = uses.iter().filter(|it| it.2 != Access::Read);
-        let read = uses.iter().filter(|it| self.trees.get(&it.0) == Some(&true));
-        written.chain(read).find_map(|(tree, tenant, _)| self.owner_of_key(*tree, tenant))
+    /// That of the transaction's first write to a divided tree.
+    pub fn owner_of_writes(&self, Tenancy(uses): &Tenancy) -> Option<LifeId> {
+        let mut written = uses.iter().filter(|it| it.2 != Access::Read);
+        written.find_map(|(tree, tenant, _)| self.owner_of_key(*tree, tenant))
+    }
+
+    /// The same, or else that of its first read that is worth the way.
+    pub fn owner_of(&self, tenancy: &Tenancy) -> Option<LifeId> {
+        self.owner_of_writes(tenancy).or_else(|| {
+            let (tree, tenant, _) =
+                tenancy.0.iter().find(|it| self.trees.get(&it.0) == Some(&true))?;
+            self.owner_of_key(*tree, tenant)
+        })
     }
 
     /// The places at which this member's leaves are to begin.

@@ -32,11 +32,17 @@ const TOO_ANCHORED: f32 = 0.5;
 /// Spread work takes about twice the processor time. So a host is a long shot if that fills so many nodes.
 const LONG_SHOT: f32 = 2.0;
 /// So is spreading, unless the host has this many transactions waiting for each that it works on.
-const OVERLOADED: f32 = 5.0;
+const OVERLOADED: f32 = 4.0;
+/// A spread load is bound by its hot rows if this share of its waits is for locks.
+const CONTENDED: f32 = 0.1;
+/// Divided work still shares much if this share of its other waits is for blocks and answers. That is
+/// measured this long after it was divided, when the leaves have followed.
+const STILL_SHARING: f32 = 0.25;
+const DIVIDING: Duration = Duration::from_secs(1);
 /// A load has lasted after this long without a lull.
 const LASTED: Duration = Duration::from_secs(10);
-/// It is still beginning while its work grows by this factor within one measurement.
-const GROWING: f32 = 1.25;
+/// It is still beginning while its work or its sessions grow by this factor within one measurement.
+const GROWING: f32 = 1.2;
 
 /// A node's processor is full if its workers are busy for this share of their time. Less says little, since a
 /// fuller node batches more.
@@ -81,8 +87,8 @@ pub(super) struct Gathering {
     /// The proxies keep connections ready for it, and turn to it unasked when the host is lost. A host that is on
     /// trial or congested has none, or a load that gets one node evicted would go on to each in turn.
     successor: Option<LifeId>,
-    /// The whole cluster's flow and the host's, in the last reports.
-    window: VecDeque<[Flow; 2]>,
+    /// The whole cluster's flow, the host's, and the number of sessions, in the last reports.
+    window: VecDeque<([Flow; 2], u32)>,
     trial: Option<Trial>,
     verdict: Option<Verdict>,
     no_trial_until: Instant,
@@ -90,7 +96,8 @@ pub(super) struct Gathering {
     doubts: u32,
     /// The least that a transaction has waited for storage, on this host or just before.
     least_for_storage: Option<f32>,
-    is_divisible: bool,
+    /// Since when most writing has had territories.
+    divisible_since: Option<Instant>,
     /// When the load was last too light to be worth any moves, or else when it was first measured.
     lull: Option<Instant>,
 }
@@ -137,6 +144,11 @@ impl Verdict {
         self.at + rest.min(LONGEST_REST)
     }
 
+    /// Whether it was a host's win over a cold cluster, and no hot rows account for that.
+    fn is_doubtful(&self) -> bool {
+        !self.is_fair && self.failures == 0 && self.loser.for_rows < CONTENDED * self.loser.waits
+    }
+
     fn holds_for(&self, now: Instant, flow: &Flow) -> bool {
         let Self { winner, loser, .. } = self;
         let is_near = |one: f32, other: f32, by: f32| one.max(other) <= by * one.min(other);
@@ -179,12 +191,17 @@ impl Gathering {
         // A trial that is cut short proves nothing.
         let host = host.filter(|_| self.trial.is_none());
         let verdict = self.verdict.take().filter(|_| host.is_none() && self.host.is_none());
-        *self = Self { host, successor, verdict, no_trial_until, ..Self::default() };
+        let divisible_since = self.divisible_since;
+        *self =
+            Self { host, successor, verdict, no_trial_until, divisible_since, ..Self::default() };
     }
 
     /// What all nodes gave before they had territories says nothing of what they can give now.
-    fn note_territories(&mut self, is_divisible: bool) {
-        if !std::mem::replace(&mut self.is_divisible, is_divisible) && is_divisible {
+    fn note_territories(&mut self, now: Instant, is_divisible: bool) {
+        if !is_divisible {
+            self.divisible_since = None;
+        } else if self.divisible_since.is_none() {
+            self.divisible_since = Some(now);
             self.verdict = None;
             if self.trial.take_if(|it| it.former.is_none()).is_some() {
                 self.host = None;
@@ -207,12 +224,12 @@ impl Gathering {
         } else if has_new_members {
             self.note_new_members(now);
         }
-        self.note_territories(reports.iter().any(|it| it.1.is_divisible));
+        self.note_territories(now, reports.iter().any(|it| it.1.is_divisible));
         let sessions = reports.iter().map(|it| it.1.sessions).sum::<u32>();
         let workers = reports.iter().map(|it| it.1.workers).max().unwrap_or(0);
         if sessions > MOST_SESSIONS.0.min(MOST_SESSIONS.1 * workers) {
             *self = Self { no_trial_until: self.no_trial_until, ..Self::default() };
-        } else if let Some(([all, own], is_growing)) = self.measure(now, reports) {
+        } else if let Some(([all, own], is_growing)) = self.measure(now, reports, sessions) {
             if self.is_anchored(all, own) && self.host.take().is_some() {
                 rare!("placement: the host's work can't come to it");
                 self.trial = None;
@@ -237,7 +254,12 @@ impl Gathering {
     }
 
     /// The means of the window, and whether the load has grown within it.
-    fn measure(&mut self, now: Instant, reports: &Reports) -> Option<([Flow; 2], bool)> {
+    fn measure(
+        &mut self,
+        now: Instant,
+        reports: &Reports,
+        sessions: u32,
+    ) -> Option<([Flow; 2], bool)> {
         let all = Flow::of_all(reports);
         if self.lull.is_none() || all.waits < LEAST_WAITING && self.trial.is_none() {
             self.lull = Some(now);
@@ -246,11 +268,13 @@ impl Gathering {
             self.window.clear();
             return None;
         }
-        self.window.push_back([all, report_of(reports, self.host).unwrap_or_default().flow]);
-        let mean = |at: usize| Flow::sum(self.window.iter().map(|it| it[at]), 1.0 / WINDOW as f32);
+        self.window
+            .push_back(([all, report_of(reports, self.host).unwrap_or_default().flow], sessions));
+        let mean =
+            |at: usize| Flow::sum(self.window.iter().map(|it| it.0[at]), 1.0 / WINDOW as f32);
         let means = (self.window.len() == WINDOW).then(|| [mean(0), mean(1)])?;
-        let [first, _] = self.window.pop_front()?;
-        Some((means, all.work > GROWING * first.work))
+        let ([first, _], earlier) = self.window.pop_front()?;
+        Some((means, all.work > GROWING * first.work || sessions as f32 > GROWING * earlier as f32))
     }
 
     fn is_anchored(&self, all: Flow, host: Flow) -> bool {
@@ -282,25 +306,30 @@ impl Gathering {
         is_full: bool,
         sessions: u32,
     ) {
-        if let Some(verdict) = self.verdict.as_mut().filter(|it| now < it.at + CALM) {
+        let Report { workers, flow: Flow { work, .. }, .. } =
+            report_of(reports, self.host).unwrap_or_default();
+        let is_overloaded = is_full && all.waits - all.for_rows > OVERLOADED * work;
+        // After a lull it may be another load, however alike their figures are.
+        let is_unproven = is_overloaded
+            && work > BUSY * workers as f32
+            && self.verdict.as_ref().is_none_or(|it| Some(it.at) < self.lull || it.is_doubtful());
+        if let Some(verdict) = self.verdict.as_mut().filter(|it| !is_unproven && now < it.at + CALM)
+        {
             return verdict.winner = all;
         }
-        let is_overloaded = is_full && all.delays > OVERLOADED * all.work;
-        // What overloads a host after a lull may be another load, however alike their figures are.
-        let is_new =
-            is_overloaded && self.verdict.as_ref().is_none_or(|it| Some(it.at) < self.lull);
-        let is_settled = !is_new && self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
+        let is_settled =
+            !is_unproven && self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
         let has_lasted = self.has_lasted(now);
         let other = match self.host {
             _ if is_settled || self.is_recovering(now) => None,
             Some(_) => (is_overloaded || is_full && has_lasted).then_some(None),
-            None => self.host_worth_a_trial(reports, all, has_lasted).map(Some),
+            None => self.host_worth_a_trial(now, reports, all).map(Some),
         };
         self.doubts = if other.is_some() { self.doubts + 1 } else { 0 };
         let is_first = self.host.is_none() && self.verdict.is_none();
-        if let Some(host) = other
-            .filter(|_| is_first || self.doubts >= if is_new { WINDOW as u32 } else { LASTING })
-        {
+        if let Some(host) = other.filter(|_| {
+            is_first || self.doubts >= if is_unproven { WINDOW as u32 } else { LASTING }
+        }) {
             match host {
                 Some(_) => rare!("placement: a host is tried"),
                 None => rare!("placement: a full host lets its sessions go"),
@@ -314,23 +343,25 @@ impl Gathering {
         }
     }
 
-    fn host_worth_a_trial(&self, reports: &Reports, all: Flow, has_lasted: bool) -> Option<LifeId> {
+    fn host_worth_a_trial(&self, now: Instant, reports: &Reports, all: Flow) -> Option<LifeId> {
         let host =
             best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&reports.len()))?;
-        let sharing = all.from_afar / all.waits;
-        let workers = report_of(reports, Some(host))?.workers as f32;
-        // Divided work wastes little, so no host that it filled could beat all nodes.
-        let has_room = match self.is_divisible {
-            true => all.work < AT_EASE * workers,
-            false => all.work * (1.0 - sharing).max(0.25) < TOO_MUCH_WORK * workers,
-        };
+        let Report { workers, flow: own, .. } = report_of(reports, Some(host))?;
+        let (sharing, workers) = (all.from_afar / all.waits, workers as f32);
+        // Errands are all that well divided work wastes, so it would fill any host that it fills now.
+        let may_gain = self.divisible_since.is_none_or(|since| {
+            all.work < AT_EASE * workers
+                || now >= since + DIVIDING
+                    && all.shared > STILL_SHARING * (all.waits - all.for_rows)
+        });
         (all.from_afar >= LEAST_WAITING
             && sharing > SHARING
-            && has_room
-            && (has_lasted || all.work < LONG_SHOT * workers)
-            && !self.is_anchored(all, report_of(reports, Some(host))?.flow)
-            && all.misses <= TOO_MANY_MISSES * all.received)
-            .then_some(host)
+            && may_gain
+            && all.work * (1.0 - sharing).max(0.25) < TOO_MUCH_WORK * workers
+            && (all.work < LONG_SHOT * workers || self.has_lasted(now))
+            && all.misses <= TOO_MANY_MISSES * all.received
+            && !self.is_anchored(all, own))
+        .then_some(host)
     }
 
     fn judge(&mut self, now: Instant, trial: Trial, all: Flow, is_full: bool, is_at_ease: bool) {
@@ -346,7 +377,7 @@ impl Gathering {
             None => before.lead_over(&all) < WORTH_THE_PAUSE,
         };
         if has_won {
-            return self.conclude(now, all, before, false, is_fair || !is_full);
+            return self.conclude(now, all, before, false, is_fair);
         }
         let is_rising = match best {
             None => has_room || all.lead_over(&before) > HOPELESS,

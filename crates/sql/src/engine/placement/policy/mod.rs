@@ -72,6 +72,9 @@ pub(crate) struct Flow {
     pub from_afar: f32,
     pub for_storage: f32,
     pub delays: f32,
+    /// What the transactions that it ran, errands among them, have waited for locks, and for blocks and answers.
+    pub for_rows: f32,
+    pub shared: f32,
 }
 
 /// What one member is to tell its proxies and its sessions.
@@ -107,6 +110,8 @@ impl Flow {
             from_afar: sum.from_afar + factor * it.from_afar,
             for_storage: sum.for_storage + factor * it.for_storage,
             delays: sum.delays + factor * it.delays,
+            for_rows: sum.for_rows + factor * it.for_rows,
+            shared: sum.shared + factor * it.shared,
         })
     }
 

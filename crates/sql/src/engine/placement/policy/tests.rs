@@ -11,6 +11,7 @@ struct Cluster {
     members: Vec<LifeId>,
     shares: Shares,
     sessions: u32,
+    is_divisible: bool,
     spread: Flow,
     gathered: Flow,
 }
@@ -39,7 +40,7 @@ impl Cluster {
     fn new(spread: Flow, gathered: Flow) -> Self {
         let (now, shares) = Default::default();
         let (planner, members) = (Planner::new(Shares::default()), [1, 2, 3].map(LifeId).into());
-        Self { planner, now, members, shares, sessions: 72, spread, gathered }
+        Self { planner, now, members, shares, sessions: 72, is_divisible: false, spread, gathered }
     }
 
     fn hosts(&self) -> Vec<u32> {
@@ -53,6 +54,10 @@ impl Cluster {
         for _ in 0..periods {
             let part = Flow::sum([self.spread].into_iter(), 1.0 / count as f32);
             let host = self.shares.hosts.iter().find(|it| self.members.contains(it));
+            let report = |sessions, flow| Report {
+                is_divisible: self.is_divisible,
+                ..report(sessions, flow)
+            };
             let reports = Vec::from_iter(self.members.iter().map(|life| match host {
                 None => (*life, report(self.sessions / count as u32, part)),
                 Some(host) if host == life => (*life, report(self.sessions, self.gathered)),
@@ -91,6 +96,7 @@ fn a_load_stays_spread_if_it_shares_little_is_light_or_is_too_large_for_one_node
 #[test]
 fn a_trial_that_serves_worse_is_undone_and_is_repeated_ever_more_seldom() {
     let mut cluster = Cluster::new(flow(9000.0, 2.5, 5.0, 0.3), flow(6000.0, 1.0, 9.0, 0.0));
+    assert_eq!(cluster.run(10_000), 0.0);
     assert!(cluster.run(1500) > 0.0 && cluster.hosts().is_empty());
     assert!((0.001..0.01).contains(&cluster.run(600_000)));
 }
@@ -113,12 +119,57 @@ fn a_large_cluster_has_no_host() {
 #[test]
 fn a_full_node_keeps_the_load_if_all_nodes_serve_it_worse_until_it_changes() {
     let mut cluster = Cluster::new(flow(3000.0, 2.5, 20.0, 0.5), flow(6000.0, 1.0, 9.0, 0.0));
-    cluster.run(300);
+    cluster.run(10_100);
     assert_eq!(cluster.run(30_000), 1.0);
     assert!((0.99..1.0).contains(&cluster.run(600_000)));
     (cluster.spread, cluster.gathered) = (flow(60_000.0, 3.0, 1.0, 0.1), flow(25e3, 1.0, 2.5, 0.0));
     cluster.run(1000);
     assert_eq!(cluster.run(60_000), 0.0);
+}
+
+#[test]
+fn an_overloaded_host_that_has_only_beaten_a_cold_cluster_is_tried_at_once_unless_rows_are_hot() {
+    for (for_rows, hosts) in [(0.0, 0), (30.0, 2)] {
+        let mut cluster = Cluster::new(Flow { for_rows, ..sharing() }, flow(6000.0, 1.0, 9.0, 0.0));
+        cluster.run(400);
+        assert_eq!(cluster.hosts(), [1]);
+        cluster.spread = flow(12_000.0, 2.8, 4.0, 0.3);
+        cluster.run(1600);
+        assert_eq!(cluster.hosts().len(), hosts);
+        cluster.run(20_000);
+        assert!(cluster.hosts().is_empty());
+    }
+}
+
+#[test]
+fn a_load_that_overloads_the_host_after_a_lull_is_not_judged_by_the_last() {
+    let gathered = flow(6000.0, 1.0, 9.0, 0.0);
+    let mut cluster = Cluster::new(Flow { for_rows: 30.0, ..sharing() }, gathered);
+    cluster.run(5000);
+    cluster.gathered = flow(50.0, 0.1, 1.0, 0.0);
+    assert_eq!(cluster.run(1000), 1.0);
+    (cluster.spread, cluster.gathered) = (flow(9000.0, 2.8, 6.0, 0.5), gathered);
+    cluster.run(600);
+    assert_eq!(cluster.run(15_000), 0.0);
+}
+
+#[test]
+fn divided_work_gets_a_host_only_if_that_has_room_or_it_still_shares_much() {
+    let is_gathered = |spread| {
+        Cluster { is_divisible: true, ..Cluster::new(spread, with_room()) }.run(60_000) > 0.9
+    };
+    let loads = [sharing(), Flow { shared: 30.0, ..sharing() }, flow(3000.0, 0.6, 20.0, 0.5)];
+    assert_eq!(loads.map(is_gathered), [false, true, true]);
+}
+
+#[test]
+fn there_is_no_host_for_direct_clients_that_send_statement_by_statement() {
+    let anchored = Flow { anchored: 12_000.0, ..sharing() };
+    assert_eq!(Cluster::new(anchored, with_room()).run(60_000), 0.0);
+    let mut planner = Planner::new(Shares { hosts: vec![LifeId(1)], reduced: Vec::new() });
+    let reports = [1, 2, 3].map(|life| (LifeId(life), report(24, anchored)));
+    let [.., last] = [(); 3].map(|()| planner.step(Instant::default(), &reports));
+    assert_eq!(last[0].1.shares.hosts, []);
 }
 
 #[test]
