@@ -70,7 +70,7 @@ pub use errands::itinerary::{Itinerary, RouteMemory};
 pub use errands::origin::OutcomeUnknown;
 pub use errands::placement::{LeafUse, Usage};
 pub use errands::routing::{Course, Route};
-pub use errands::territories::Access;
+pub use errands::territories::{Access, Tenancy};
 pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
 pub use locks::mode::{RowLock, TableLock};

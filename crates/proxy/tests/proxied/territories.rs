@@ -6,8 +6,9 @@ use baton_simhost::random::below;
 use baton_simhost::times_reached;
 use futures::future::join_all;
 
-use crate::raw::Raw;
+use crate::raw::{Raw, extended};
 use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
+use crate::standing::synced;
 
 /// All shops lie in one leaf, and all tills in another.
 const SCHEMA: &str = "CREATE TABLE shop (shop int PRIMARY KEY, sales int);
@@ -98,6 +99,35 @@ fn a_call_whose_shop_nobody_foresaw_departs_for_its_territory() {
         sell(pool, &["sell"], millis(3000)).await;
         sell_apart(stage, pool, &["sell", "sell_by_name"]).await;
         assert!(times_reached("errand: it departs for a row that was not foreseen") > 100);
+    });
+}
+
+#[test]
+fn a_terminal_that_sends_statement_by_statement_moves_to_its_shop() {
+    tell_against(&["session-ignores-its-territory"], async |stage| {
+        let pool = &mut pool(stage).await;
+        let work = async |(client, shop): (&mut Raw, usize), sales| {
+            for _ in 0..sales {
+                for sql in [
+                    "BEGIN".into(),
+                    format!("UPDATE shop SET sales = sales + 1 WHERE shop = {shop}"),
+                    format!("UPDATE till SET sales = sales + 1 WHERE shop = {shop} AND till = 1"),
+                    "COMMIT".into(),
+                ] {
+                    client.ask(&synced(&[extended(&sql)])).await;
+                }
+                millis(5).await;
+            }
+        };
+        join_all(pool[..9].iter_mut().zip(1..).map(|it| work(it, 400))).await;
+        let before = counts(stage).await;
+        join_all(pool[..9].iter_mut().zip(1..).map(|it| work(it, 100))).await;
+        for ([blocks, errands], then) in counts(stage).await.into_iter().zip(before) {
+            assert!(blocks - then[0] < 45 && errands == 0, "{then:?} rose to {blocks}, {errands}");
+        }
+        let nodes = join_all(pool[..9].iter_mut().map(Raw::node)).await;
+        assert!(nodes.is_sorted() && (0..3).all(|it| nodes.contains(&it)), "{nodes:?}");
+        assert_eq!(pool[0].value("SELECT sum(sales) FROM till").await, "4500");
     });
 }
 

@@ -5,7 +5,7 @@
 use std::cell::OnceCell;
 
 use baton_catalog::{Index, Table, key_prefix};
-use baton_transactions::{Access, Route, Statement, Tree, Usage, Wait};
+use baton_transactions::{Access, Route, Statement, Tenancy, Tree, Usage, Wait};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -127,8 +127,8 @@ impl<'p> Keys<'p> {
         }
     }
 
-    /// Adds to a route the first column of each key, where that is known even if the rest is not.
-    pub fn add_tenants(&self, route: &mut Route<'_>) {
+    /// Adds the first column of each key, where that is known even if the rest is not.
+    pub fn add_tenants(&self, tenancy: &mut Tenancy) {
         let Self { env, prepared, parameters, .. } = *self;
         if prepared.explain.is_some() || prepared.failure.is_some() {
             return;
@@ -136,7 +136,7 @@ impl<'p> Keys<'p> {
         let value = known_values(env, parameters);
         let subqueries = prepared.plan.subqueries.iter().map(|it| &it.node);
         for node in [&prepared.plan.root].into_iter().chain(subqueries) {
-            find_tenants(node, &[], &value, route);
+            find_tenants(node, &[], &value, tenancy);
         }
     }
 
@@ -239,7 +239,7 @@ fn find_tenants(
     node: &Node,
     written: &[&Table],
     value: &impl Fn(&Expr) -> Option<Value>,
-    route: &mut Route<'_>,
+    tenancy: &mut Tenancy,
 ) {
     let mut written = SmallVec::<[_; 2]>::from(written);
     match &node.operator {
@@ -253,29 +253,29 @@ fn find_tenants(
                 let is_written = written.iter().any(|it| it.oid == scan.row.table.oid);
                 let access =
                     if is_written && index.tree == table.tree { Access::Row } else { Access::Read };
-                route.add_tenant(index.tree, key_prefix(index, [&tenant]), access);
+                tenancy.add(index.tree, key_prefix(index, [&tenant]), access);
             }
         }
         Operator::Insert(insert) => {
-            route.note_write();
+            tenancy.note_write();
             let Some(table) = destination(insert, value) else { return };
             for index in table.indexes.iter().filter(|it| !it.is_inverted()) {
                 let first = index.parts.first().and_then(|part| part.column());
                 if let Some(tenant) = first.and_then(|column| value(&insert.values[column])) {
                     let access = if index.tree == table.tree { Access::Row } else { Access::Entry };
-                    route.add_tenant(index.tree, key_prefix(index, [&tenant]), access);
+                    tenancy.add(index.tree, key_prefix(index, [&tenant]), access);
                 }
             }
         }
         Operator::Change(change) => {
-            route.note_write();
+            tenancy.note_write();
             written.push(&change.rules.row.table);
         }
         Operator::Lock(targets) => written.extend(targets.iter().map(|it| &*it.row.table)),
         _ => {}
     }
     let sources = node.inputs.iter().take(node.count_of_sources());
-    sources.for_each(|input| find_tenants(input, &written, value, route));
+    sources.for_each(|input| find_tenants(input, &written, value, tenancy));
 }
 
 fn find_places<'p>(

@@ -97,7 +97,7 @@ impl<'b> Forecast<'b> {
         let Some(mut route) = self.env.service.database.route() else { return Course::Posting };
         for query in self.all() {
             if route.wants_tenants() {
-                query.keys.add_tenants(&mut route);
+                query.keys.add_tenants(route.tenancy());
             }
         }
         if route.wants_leaves() {
@@ -158,9 +158,17 @@ impl Conversation<'_> {
         peers.detour().filter(|_| may_travel)
     }
 
+    /// Whether the session wants to know the tenants of a batch that continues its block.
+    fn is_watched(&mut self, batch: &Batch) -> bool {
+        self.link.notes.as_mut().is_some_and(|it| it.affinity.watched().is_some())
+            && !self.runner.block.is_idle()
+            && batch.string.is_none()
+            && batch.plans().next().is_some()
+    }
+
     /// A whole transaction is routed first, and again while it waits. If it has `leave`, and another node would
     /// serve it better, this gives up, and returns that.
-    pub(super) async fn prefetch(&self, batch: &mut Batch, leave: Leave) -> Option<LifeId> {
+    pub(super) async fn prefetch(&mut self, batch: &mut Batch, leave: Leave) -> Option<LifeId> {
         let Runner { env, block } = self.runner;
         let (is_routed, may_travel) = (leave != Err(Hindrance::NotRouted), leave.is_ok());
         let dashes = batch.dashes();
@@ -172,7 +180,7 @@ impl Conversation<'_> {
         let fetches = dashes || batch.plans().nth(1).is_some();
         if is_routed {
             env.local.transaction_time.set(env.local.statement_time.get());
-        } else if !fetches || block.enter().is_err() {
+        } else if !(fetches || self.is_watched(batch)) || block.enter().is_err() {
             return None;
         }
         batch.decode(env, &self.link.requests);
@@ -182,6 +190,9 @@ impl Conversation<'_> {
         }
         let (batch, nested) = (&*batch, batch.nested());
         let forecast = batch.forecast(env, &nested);
+        if let Some(tenancy) = self.link.notes.as_mut().and_then(|it| it.affinity.watched()) {
+            forecast.all().for_each(|it| it.keys.add_tenants(tenancy));
+        }
         if is_routed {
             // Parameters of a user's type may not have been read yet.
             let unread = batch.statements.iter().filter(|it| it.values.is_none());
@@ -199,6 +210,8 @@ impl Conversation<'_> {
                 return None;
             }
             forecast.follow(course);
+        } else if !fetches {
+            return None;
         }
         let home = {
             let mut fetching = pin!(forecast.fetch(dashes));

@@ -17,7 +17,7 @@ use super::placement::{LeafUse, LeafUses, Placed, Plan, Samples, Usage};
 use super::post_homes::{Purpose, Visit};
 use super::sampling::{SAMPLES, SampleId, Sampler};
 use super::spots;
-use super::territories::{Access, Survey, Tenancy, Territories};
+use super::territories::{Survey, Tenancy, Territories};
 use super::trail::Trail;
 use crate::Database;
 use crate::database::NodeState;
@@ -140,7 +140,7 @@ impl Routing {
         let (visits, visit_weight) = Sampler::take_all(&mut visits);
         let unfit = routers.iter_mut().flat_map(|it| std::mem::take(&mut it.unfit)).collect();
         let mut survey = Survey::default();
-        survey.weight = weight;
+        survey.weight = weight.max(1);
         routers.iter_mut().for_each(|it| survey.absorb(std::mem::take(&mut it.survey)));
         (Samples { weight, transactions, visit_weight, visits, unfit, load }, survey)
     }
@@ -158,7 +158,6 @@ pub struct Route<'d> {
     /// `None` unless there are some that count.
     territories: Option<Arc<Territories>>,
     tenancy: Tenancy,
-    writes: bool,
     wants_leaves: bool,
 }
 
@@ -180,6 +179,18 @@ impl Database {
         self.0.errands.routing.is_gathered.store(is_gathered, Relaxed);
     }
 
+    /// Tells the planner of a transaction that was not routed.
+    pub fn add_to_survey(&self, tenancy: &Tenancy) {
+        self.0.errands.routing.router().survey.count(tenancy);
+    }
+
+    /// `None` unless territories count, and its own has a living owner.
+    pub fn owner_of_tenant(&self, tenant: &[u8]) -> Option<LifeId> {
+        let routing = &self.0.errands.routing;
+        let owner = routing.in_force(&routing.router().territories)?.owner_of_tenant(tenant);
+        owner.filter(|&it| self.0.life.view().has(it))
+    }
+
     /// Whether most of the cluster's writing can be divided by tenant.
     pub fn has_divisible_work(&self) -> bool {
         self.0.errands.routing.router().territories.is_most_work
@@ -198,15 +209,7 @@ impl Database {
         let wants_leaves = is_sampled || !router.ranks.is_empty();
         (wants_leaves || territories.is_some()).then(|| {
             let (uses, tenancy) = Default::default();
-            Route {
-                node: &self.0,
-                is_sampled,
-                uses,
-                territories,
-                tenancy,
-                writes: false,
-                wants_leaves,
-            }
+            Route { node: &self.0, is_sampled, uses, territories, tenancy, wants_leaves }
         })
     }
 }
@@ -222,15 +225,8 @@ impl Route<'_> {
         self.wants_leaves
     }
 
-    /// `tenant` is the part of a key that its first column makes.
-    pub fn add_tenant(&mut self, tree: Tree, tenant: Vec<u8>, access: Access) {
-        if !tree.is_fixed() {
-            self.tenancy.add(tree, tenant, access);
-        }
-    }
-
-    pub fn note_write(&mut self) {
-        self.writes = true;
+    pub fn tenancy(&mut self) -> &mut Tenancy {
+        &mut self.tenancy
     }
 
     fn is_divided(&self, tree: Tree) -> bool {
@@ -277,12 +273,12 @@ impl Route<'_> {
 
     /// `remembered` is a leaf that the transaction is likely to need too. It joins the sample only if that comes true.
     pub fn course_with(self, remembered: Option<LeafUse>) -> (Course, Itinerary) {
-        let Self { node, is_sampled, uses, territories, tenancy, writes, .. } = self;
+        let Self { node, is_sampled, uses, territories, tenancy, .. } = self;
         let draws = [node.draw_of(&uses), node.draw_of(remembered.as_slice())];
         let draw = draws.into_iter().flatten().min_by_key(|it| it.pull.rank);
         let sample = is_sampled.then(|| {
             let router = &mut *node.errands.routing.router();
-            router.survey.count(&tenancy, writes);
+            router.survey.count(&tenancy);
             router.transactions.add(uses.clone())
         });
         let pull =

@@ -9,8 +9,9 @@ use std::time::Duration;
 use baton_host::{Instant, planted};
 use baton_model::LifeId;
 use baton_model::waits::Cause::{Admission, Block, Descent, Lock, Processor, Question};
-use baton_transactions::Rivals;
+use baton_transactions::{Rivals, Tenancy};
 
+use super::loyalty::Loyalty;
 use crate::environment::Environment;
 
 /// Waits count for about this long.
@@ -32,12 +33,16 @@ pub(crate) struct Affinity {
     queued: Duration,
     /// Where it belongs, and until when.
     home: Option<(LifeId, Instant)>,
+    loyalty: Loyalty,
 }
 
 impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
+        if is_between_transactions && self.follow_tenant(env, was_stepwise) {
+            return;
+        }
         let rivals = env.connection.rivals();
         // The answers then come during its commit, even if no other session here has wanted them lately.
         if self.is_stepwise && rivals != Rivals::None {
@@ -76,6 +81,27 @@ impl Affinity {
         if place.is_some() || suffers || self.home().is_some() {
             self.settle_on(place.unwrap_or(own));
         }
+    }
+
+    /// Where the open transaction's tenants are to be noted, if anywhere.
+    pub fn watched(&mut self) -> Option<&mut Tenancy> {
+        self.loyalty.watched.as_deref_mut()
+    }
+
+    /// Says whether it belongs in a territory, where its rivals are too.
+    fn follow_tenant(&mut self, env: &Environment, was_stepwise: bool) -> bool {
+        if env.service.life.view().members.len() == 1 {
+            self.loyalty = Loyalty::default();
+            return false;
+        }
+        let before = self.loyalty.owner;
+        self.loyalty.end_transaction(&env.service.database, was_stepwise);
+        match self.loyalty.owner.filter(|_| !planted!("session-ignores-its-territory")) {
+            Some(owner) => self.settle_on(owner),
+            None if before.is_some() => self.home = None,
+            None => {}
+        }
+        self.loyalty.owner.is_some()
     }
 
     pub(super) fn settle_on(&mut self, life: LifeId) {

@@ -8,10 +8,11 @@
 //! - `notes`: telling the proxy of both, and keeping the reply of each commit.
 //! - `reminders`: a listener's position between notes.
 //! - `resume`: going on from there.
-//! - `affinity`: the node that it would do best on.
+//! - `affinity`, `loyalty`: the node that it would do best on.
 
 mod affinity;
 mod changes;
+mod loyalty;
 mod mark;
 mod notes;
 mod reminders;

@@ -13,6 +13,7 @@ use baton_tree::Tree;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::sampling::SAMPLES;
 use crate::Config;
 
 /// A longer first column is no tenant.
@@ -44,15 +45,40 @@ pub enum Access {
 
 /// The tenants that one transaction names, in the order of its statements.
 #[derive(Default)]
-pub struct Tenancy(SmallVec<[(Tree, Tenant, Access); 4]>);
+pub struct Tenancy {
+    uses: SmallVec<[(Tree, Tenant, Access); 4]>,
+    writes: bool,
+}
 
 impl Tenancy {
+    /// `tenant` is the part of a key that its first column makes.
     pub fn add(&mut self, tree: Tree, tenant: Tenant, access: Access) {
-        if let Some(known) = self.0.iter_mut().find(|it| it.0 == tree && it.1 == tenant) {
+        if let Some(known) = self.uses.iter_mut().find(|it| it.0 == tree && it.1 == tenant) {
             known.2 = known.2.max(access);
-        } else if tenant.len() <= LONGEST_TENANT && self.0.len() < MOST_USES {
-            self.0.push((tree, tenant, access));
+        } else if tenant.len() <= LONGEST_TENANT && self.uses.len() < MOST_USES && !tree.is_fixed()
+        {
+            self.uses.push((tree, tenant, access));
         }
+    }
+
+    /// Call it for each statement that writes, whether or not its keys are known.
+    pub fn note_write(&mut self) {
+        self.writes = true;
+    }
+
+    pub fn writes(&self) -> bool {
+        self.writes
+    }
+
+    fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.uses.iter().filter(|it| it.2 == Access::Row).map(|it| &it.1[..])
+    }
+
+    /// `None` unless it is cohesive.
+    pub fn tenant(&self) -> Option<&[u8]> {
+        let (all, rows_of) =
+            (self.rows().count(), |it| self.rows().filter(|&row| row == it).count());
+        self.rows().find(|&it| all >= 2 && 2 * rows_of(it) > all)
     }
 }
 
@@ -91,18 +117,18 @@ impl Tally {
 }
 
 impl Survey {
-    pub fn count(&mut self, Tenancy(uses): &Tenancy, writes: bool) {
-        let rows = || uses.iter().filter(|it| it.2 == Access::Row).map(|it| &it.1);
-        let rows_of = |tenant| rows().filter(|&it| it == tenant).count();
-        let all = rows().count();
-        let tenant = rows().find(|&it| all >= 2 && 2 * rows_of(it) > all);
-        self.writers += u32::from(writes);
-        self.tenants.extend(tenant.cloned());
-        for (tree, named, access) in uses {
+    pub fn count(&mut self, tenancy: &Tenancy) {
+        if self.tenants.len() >= SAMPLES {
+            return;
+        }
+        let (tenant, all) = (tenancy.tenant(), tenancy.rows().count());
+        self.writers += u32::from(tenancy.writes || all > 0);
+        self.tenants.extend(tenant.map(Tenant::from));
+        for (tree, named, access) in &tenancy.uses {
             let tally = self.trees.entry(*tree).or_default();
             *match access {
                 Access::Read => &mut tally.reads,
-                _ if tenant == Some(named) => &mut tally.own,
+                _ if tenant == Some(&named[..]) => &mut tally.own,
                 _ if all <= 1 => &mut tally.lone,
                 _ => &mut tally.stray,
             } += 1;
@@ -146,12 +172,16 @@ impl Territories {
     /// `None` unless the tree is divided.
     pub fn owner_of_key(&self, tree: Tree, key: &[u8]) -> Option<LifeId> {
         self.trees.get(&tree)?;
-        Some(self.borders.get(position(&self.borders, key))?.1)
+        self.owner_of_tenant(key)
+    }
+
+    pub fn owner_of_tenant(&self, tenant: &[u8]) -> Option<LifeId> {
+        Some(self.borders.get(position(&self.borders, tenant))?.1)
     }
 
     /// That of the transaction's first write to a divided tree.
-    pub fn owner_of_writes(&self, Tenancy(uses): &Tenancy) -> Option<LifeId> {
-        let mut written = uses.iter().filter(|it| it.2 != Access::Read);
+    pub fn owner_of_writes(&self, tenancy: &Tenancy) -> Option<LifeId> {
+        let mut written = tenancy.uses.iter().filter(|it| it.2 != Access::Read);
         written.find_map(|(tree, tenant, _)| self.owner_of_key(*tree, tenant))
     }
 
@@ -159,7 +189,7 @@ impl Territories {
     pub fn owner_of(&self, tenancy: &Tenancy) -> Option<LifeId> {
         self.owner_of_writes(tenancy).or_else(|| {
             let (tree, tenant, _) =
-                tenancy.0.iter().find(|it| self.trees.get(&it.0) == Some(&true))?;
+                tenancy.uses.iter().find(|it| self.trees.get(&it.0) == Some(&true))?;
             self.owner_of_key(*tree, tenant)
         })
     }

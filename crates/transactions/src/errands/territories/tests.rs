@@ -9,7 +9,7 @@ const MEMBERS: [LifeId; 3] = [LifeId(1), LifeId(2), LifeId(3)];
 type Uses = Vec<(u64, u32, Access)>;
 
 fn tree(number: u64) -> Tree {
-    Tree { id: TreeId(number), root: BlockId(number) }
+    Tree { id: TreeId(number), root: BlockId(1000 + number) }
 }
 
 fn tenancy(uses: &[(u64, u32, Access)]) -> Tenancy {
@@ -37,8 +37,7 @@ impl Trial {
         for _ in 0..periods {
             let mut survey = Survey { weight: 4, ..Survey::default() };
             for _ in 0..240 {
-                let uses = work(self.transactions);
-                survey.count(&tenancy(&uses), uses.iter().any(|it| it.2 != Read));
+                survey.count(&tenancy(&work(self.transactions)));
                 self.transactions += 1;
             }
             self.planner.plan(self.members, vec![survey]);
