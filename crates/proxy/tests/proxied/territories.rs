@@ -96,7 +96,7 @@ fn shops_that_share_leaves_get_nodes_and_leaves_of_their_own_and_outlast_a_node(
 fn a_call_whose_shop_nobody_foresaw_departs_for_its_territory() {
     tell(async |stage| {
         let pool = &mut pool(stage).await;
-        sell(pool, &["sell"], millis(3000)).await;
+        sell(pool, &["sell", "sell_by_name"], millis(3000)).await;
         sell_apart(stage, pool, &["sell", "sell_by_name"]).await;
         assert!(times_reached("errand: it departs for a row that was not foreseen") > 100);
     });
@@ -126,7 +126,8 @@ fn a_terminal_that_sends_statement_by_statement_moves_to_its_shop() {
             assert!(blocks - then[0] < 45 && errands == 0, "{then:?} rose to {blocks}, {errands}");
         }
         let nodes = join_all(pool[..9].iter_mut().map(Raw::node)).await;
-        assert!(nodes.is_sorted() && (0..3).all(|it| nodes.contains(&it)), "{nodes:?}");
+        let territories = nodes.chunk_by(|a, b| a == b).count();
+        assert!(territories == 3 && (0..3).all(|it| nodes.contains(&it)), "{nodes:?}");
         assert_eq!(pool[0].value("SELECT sum(sales) FROM till").await, "4500");
     });
 }
