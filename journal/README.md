@@ -93,6 +93,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [Gathering sessions on one node](gathering.md)
 - [A warm successor](warm-successor.md)
+- [Making three full nodes faster than one](territories.md)
 - [Showing the hottest rows and blocks](hot-spots.md)
 
 ## Processor time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs five applications on PostgreSQL, on one Baton node and on three, and checks their data.
+"""Runs six applications on PostgreSQL, on one Baton node and on three, and checks their data.
 
 Each folder beside this file is an application. It has schema.sql, which also loads it, check.sql,
 whose rows must all end in 0, and pgbench scripts named NAME@WEIGHT.sql. The servers run one after
@@ -25,7 +25,7 @@ from pathlib import Path
 from servers import ENVIRONMENT, Counters, Failure, Servers, psql, tool
 
 HERE = Path(__file__).resolve().parent
-APPLICATIONS = ["ledger", "checkout", "parcels", "wholesale", "api"]
+APPLICATIONS = ["ledger", "checkout", "parcels", "wholesale", "api", "billing"]
 # By the number of nodes.
 TARGETS = {0: ["postgres"], 1: ["one", "relay"], 3: ["proxy", "direct", "first"]}
 CORES = len(os.sched_getaffinity(0))
