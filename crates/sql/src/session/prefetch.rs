@@ -151,7 +151,7 @@ impl Conversation<'_> {
         (self.link.notes.is_none() && batch.plans().any(uses_rows)).then_some(())?;
         if self.routed.replace(self.routed.get().wrapping_add(1)).is_multiple_of(ASK_EVERY) {
             match may_travel {
-                true => peers.note_work(),
+                true => peers.note_work(true),
                 false => peers.note_anchored(ASK_EVERY),
             }
         }

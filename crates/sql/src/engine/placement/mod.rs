@@ -13,6 +13,9 @@ use std::time::Duration;
 
 use baton_continuity::Shares;
 use baton_host::{Instant, now};
+use baton_model::waits::Cause::{
+    Admission, Block, Commit, Descent, Errand, Question as Asked, Sequence, Tick,
+};
 use baton_model::{Level, LifeId};
 use parking_lot::Mutex;
 
@@ -33,6 +36,8 @@ const REMINDER: Duration = Duration::from_millis(500);
 const VIGIL: Duration = Duration::from_secs(2);
 /// A node wants advice for its proxies if it ends this many transactions in the time between two reminders.
 const LIVELY: u64 = 20;
+/// For its direct sessions, it does if those have also been delayed this long in all.
+const DELAYED: Duration = Duration::from_millis(100);
 /// How many sessions a node sends to a meeting in one period, so that their load shows before more follow.
 const MOVES_A_PERIOD: u32 = 8;
 
@@ -57,8 +62,8 @@ struct Heard {
     moves: u32,
     will_lapse: bool,
     reminded: Instant,
-    /// How many transactions had ended at a recent time.
-    ended: (Instant, u64),
+    /// How many transactions had ended at a recent time, and how long they had been delayed.
+    ended: (Instant, u64, Duration),
 }
 
 impl Engine {
@@ -67,7 +72,7 @@ impl Engine {
         let Some(service) = self.service() else { return Shares::default() };
         let peers = &service.peers;
         if has_sessions {
-            peers.note_work();
+            peers.note_work(false);
         }
         peers.placement.heard.lock().advice.shares.clone()
     }
@@ -105,18 +110,24 @@ impl Peers {
     }
 
     /// Call it now and then while sessions could follow advice. It has that kept up to date if they are busy.
-    pub fn note_work(self: &Arc<Self>) {
+    /// Direct ones pay a hop for following it, so they must also wait much.
+    pub fn note_work(self: &Arc<Self>, is_direct: bool) {
         if self.life.view().level < Level::THIRD
             || self.placement.heard.lock().reminded.elapsed() < REMINDER
         {
             return;
         }
-        let ended = self.waits.total().of_clients().transactions;
+        let total = self.waits.total().of_clients();
+        let delays = [Block, Descent, Asked, Sequence, Errand, Tick, Commit, Admission];
+        let delayed =
+            Duration::from_micros(delays.iter().map(|&it| total.micros[it as usize]).sum());
         let mut heard = self.placement.heard.lock();
-        let (since, before) = heard.ended;
-        let is_lively = since.elapsed() < 3 * REMINDER && ended >= before + LIVELY;
+        let (since, before, delayed_before) = heard.ended;
+        let is_lively = since.elapsed() < 3 * REMINDER
+            && total.transactions >= before + LIVELY
+            && (!is_direct || delayed >= delayed_before + DELAYED);
         if is_lively || since.elapsed() >= REMINDER {
-            heard.ended = (now(), ended);
+            heard.ended = (now(), total.transactions, delayed);
         }
         drop(heard);
         if is_lively {

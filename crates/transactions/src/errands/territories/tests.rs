@@ -1,3 +1,5 @@
+//! Loads that are given by their transactions' tenants, and the territories that they get.
+
 use baton_model::BlockId;
 use baton_tree::TreeId;
 

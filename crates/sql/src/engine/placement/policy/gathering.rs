@@ -41,12 +41,14 @@ const STILL_SHARING: f32 = 0.25;
 const DIVIDING: Duration = Duration::from_secs(1);
 /// A load has lasted after this long without a lull.
 const LASTED: Duration = Duration::from_secs(10);
-/// It is still beginning while its work or its sessions grow by this factor within one measurement.
+/// It is still beginning while its work, its rate or its sessions grow by this factor within one measurement.
 const GROWING: f32 = 1.2;
 
 /// A node's processor is full if its workers are busy for this share of their time. Less says little, since a
 /// fuller node batches more.
 const BUSY: f32 = 0.92;
+/// If it is overloaded, this is enough, since errands also fill the worker that reads its links.
+const NEARLY_BUSY: f32 = 0.8;
 /// Its cache is, if it has no spare room and reads this many blocks for each transaction.
 const MISSES: f32 = 0.05;
 /// Its link is if it says so, or if a transaction waits so many times as long for storage as at best, and so many seconds longer.
@@ -229,7 +231,7 @@ impl Gathering {
         let workers = reports.iter().map(|it| it.1.workers).max().unwrap_or(0);
         if sessions > MOST_SESSIONS.0.min(MOST_SESSIONS.1 * workers) {
             *self = Self { no_trial_until: self.no_trial_until, ..Self::default() };
-        } else if let Some(([all, own], is_growing)) = self.measure(now, reports, sessions) {
+        } else if let Some(([all, own], shares_steadily)) = self.measure(now, reports, sessions) {
             if self.is_anchored(all, own) && self.host.take().is_some() {
                 rare!("placement: the host's work can't come to it");
                 self.trial = None;
@@ -240,7 +242,7 @@ impl Gathering {
                 !is_full && host.is_some_and(|it| own.work < AT_EASE * it.workers as f32);
             match self.trial.take() {
                 Some(trial) => self.judge(now, trial, all, is_full, is_at_ease),
-                None if is_growing && self.host.is_none() => {}
+                None if !shares_steadily && self.host.is_none() && !self.is_calm(now) => {}
                 None => self.consider(now, reports, all, is_full, sessions),
             }
         }
@@ -253,7 +255,7 @@ impl Gathering {
         self.host.into_iter().chain(self.successor).collect()
     }
 
-    /// The means of the window, and whether the load has grown within it.
+    /// The means of the window, and whether a steady load has waited for other nodes all through it.
     fn measure(
         &mut self,
         now: Instant,
@@ -273,12 +275,21 @@ impl Gathering {
         let mean =
             |at: usize| Flow::sum(self.window.iter().map(|it| it.0[at]), 1.0 / WINDOW as f32);
         let means = (self.window.len() == WINDOW).then(|| [mean(0), mean(1)])?;
+        // A wait is reported when it ends, so one long one makes a high mean.
+        let always_waits = self.window.iter().all(|it| it.0[0].from_afar >= LEAST_WAITING);
         let ([first, _], earlier) = self.window.pop_front()?;
-        Some((means, all.work > GROWING * first.work || sessions as f32 > GROWING * earlier as f32))
+        let is_growing = all.work > GROWING * first.work
+            || all.transactions > GROWING * first.transactions
+            || sessions as f32 > GROWING * earlier as f32;
+        Some((means, always_waits && !is_growing))
     }
 
     fn is_anchored(&self, all: Flow, host: Flow) -> bool {
         all.waits >= LEAST_WAITING && all.each(all.anchored - host.anchored) > TOO_ANCHORED
+    }
+
+    fn is_calm(&self, now: Instant) -> bool {
+        self.verdict.as_ref().is_some_and(|it| now < it.at + CALM)
     }
 
     fn has_lasted(&self, now: Instant) -> bool {
@@ -308,12 +319,15 @@ impl Gathering {
     ) {
         let Report { workers, flow: Flow { work, .. }, .. } =
             report_of(reports, self.host).unwrap_or_default();
-        let is_overloaded = is_full && all.waits - all.for_rows > OVERLOADED * work;
+        let is_busy = self.host.is_some() && work > NEARLY_BUSY * workers as f32;
+        let is_overloaded = (is_full || is_busy) && all.waits - all.for_rows > OVERLOADED * work;
         // After a lull it may be another load, however alike their figures are.
         let is_unproven = is_overloaded
-            && work > BUSY * workers as f32
+            && is_busy
             && self.verdict.as_ref().is_none_or(|it| Some(it.at) < self.lull || it.is_doubtful());
-        if let Some(verdict) = self.verdict.as_mut().filter(|it| !is_unproven && now < it.at + CALM)
+        if self.is_calm(now)
+            && !is_unproven
+            && let Some(verdict) = &mut self.verdict
         {
             return verdict.winner = all;
         }
@@ -354,8 +368,7 @@ impl Gathering {
                 || now >= since + DIVIDING
                     && all.shared > STILL_SHARING * (all.waits - all.for_rows)
         });
-        (all.from_afar >= LEAST_WAITING
-            && sharing > SHARING
+        (sharing > SHARING
             && may_gain
             && all.work * (1.0 - sharing).max(0.25) < TOO_MUCH_WORK * workers
             && (all.work < LONG_SHOT * workers || self.has_lasted(now))

@@ -190,6 +190,17 @@ fn a_surge_is_spread_in_a_second_whether_it_fills_the_processor_the_cache_or_the
 }
 
 #[test]
+fn one_long_wait_in_a_light_load_starts_no_trial() {
+    let light = flow(50.0, 0.1, 2.0, 0.5);
+    let mut cluster = Cluster::new(light, light);
+    cluster.run(1000);
+    cluster.spread = flow(50.0, 0.1, 400.0, 0.9);
+    cluster.run(100);
+    cluster.spread = light;
+    assert_eq!(cluster.run(1000), 0.0);
+}
+
+#[test]
 fn a_short_stall_starts_no_trial() {
     let mut cluster = Cluster::new(sharing(), with_room());
     cluster.run(5000);
