@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use baton_model::{Level, Member, View};
 use baton_storage::map::SliceId;
-use baton_storage::{Mirror, MirrorState, Roster, Spread};
+use baton_storage::{Mirror, MirrorState, NEARLY_FULL, Room, Roster, Spread};
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -31,7 +31,7 @@ pub fn run(options: &Options) -> Result<()> {
         let storage = options.target.connect().await?;
         let confirmed = baton_host::timeout(PATIENCE, storage.view());
         let (confirmed, mirrors, spread) =
-            futures::join!(confirmed, storage.mirrors(), storage.spread());
+            futures::join!(confirmed, storage.mirrors_with_room(), storage.spread());
         anyhow::Ok((storage.roster(), Storage { mirrors, spread, is_serving: confirmed.is_ok() }))
     })?;
     let mut members: Vec<_> = roster.view.members.iter().collect();
@@ -59,10 +59,13 @@ fn as_json(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Mem
         })
     });
     let joining = joiners.iter().map(|joiner| json!({ "id": joiner.node, "peer": joiner.peer }));
-    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use, levels, .. }| {
+    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use, room, levels, .. }| {
         json!({
             "addr": address, "state": state.to_string(), "percent": state.percent(), "levels": levels,
-            "block_bytes": disk_use.map(|used| used.block_bytes),
+            "block_bytes": room.map(|it| it.block_bytes),
+            "used_bytes": room.map(|it| it.used_bytes),
+            "free_bytes": room.map(|it| it.free_bytes),
+            "percent_full": room.map(Room::percent_full),
             "log_bytes": disk_use.map(|used| used.log_bytes),
         })
     });
@@ -90,9 +93,19 @@ fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Me
         joiners.iter().map(|j| format!("node {} at {} is waiting to join", j.node, j.peer)),
     );
     lines.extend(view.unretired.iter().map(|life| format!("life {life} is being recovered")));
-    lines.extend(storage.mirrors.iter().map(|Mirror { address, state, .. }| {
+    lines.extend(storage.mirrors.iter().map(|Mirror { address, state, room, .. }| {
         let progress = state.percent().map(|percent| format!(", {percent}%")).unwrap_or_default();
-        format!("storage at {address}: {state}{progress}")
+        let room = room.map(|it| {
+            let (used, free) = (HumanBytes(it.used_bytes), HumanBytes(it.free_bytes));
+            format!(", {used}, {free} free, {}% full", it.percent_full())
+        });
+        format!("storage at {address}: {state}{progress}{}", room.unwrap_or_default())
+    }));
+    let mirrors = storage.mirrors.iter().map(|it| (&it.address, it.room.map(Room::percent_full)));
+    let servers = storage.spread.iter().flat_map(|it| &it.servers);
+    let disks = mirrors.chain(servers.map(|it| (&it.address, it.percent_full())));
+    lines.extend(disks.filter(|(_, percent)| *percent >= Some(NEARLY_FULL)).map(|(address, _)| {
+        format!("{address} is short of room: enlarge its disk, since writes fail once that is full")
     }));
     let is_in = |state| storage.mirrors.iter().filter(move |mirror| mirror.state == state);
     if is_in(MirrorState::Unproven).next().is_some() {

@@ -2,11 +2,13 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import psycopg
@@ -14,7 +16,7 @@ import pytest
 from playwright.sync_api import Page, expect
 
 from browser import open_page, page_key
-from cluster import Node, baton_up, eventually, freeze, own_processes
+from cluster import SECRET, Node, baton_up, eventually, freeze, own_processes
 
 pytestmark = own_processes
 
@@ -53,6 +55,7 @@ def test_the_history_says_that_a_node_lost_its_majority(page: Page) -> None:
             expect(page.locator("#commits .outage").nth(4)).to_be_visible()
         reason = r"Node 1 had stopped \d+,\d+ ms before: it could not reach half of the nodes"
         recovery = page.locator("article", has_text=re.compile(reason))
+        expect(recovery).to_contain_text("since nodes 2, 3 were silent")
         expect(recovery).to_contain_text(re.compile(r"fence, at most \d+,\d+ ms"))
 
 
@@ -131,3 +134,80 @@ def test_a_slot_is_named_before_it_is_lost(page: Page) -> None:
             metrics = page.request.get(f"{page.url}metrics").text()
             assert f'baton_slot_lost{{slot="idle"}} {lost}' in metrics
             assert 'baton_slot_max_lag_bytes{slot="idle"} 1048576' in metrics
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a small disk")
+def test_a_disk_is_named_before_it_is_full(
+    page: Page, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "none", tmp_path], check=True)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    try:
+        with baton_up() as (node, *_):
+            open_page(page, node)
+            expect(page.locator("#summary.good")).to_be_visible()
+
+            def figure(name: str) -> int:
+                metrics = page.request.get(f"{page.url}metrics").text()
+                return int(re.findall(rf"baton_storage_{name}\{{.* (\d+)", metrics)[0])
+
+            taken = shutil.disk_usage(tmp_path).used
+            assert figure("bytes") == pytest.approx(taken, rel=0.1)
+            assert figure("free_bytes") == pytest.approx(2**31 - taken, rel=0.1)
+            subprocess.run(["mount", "-o", f"remount,size={taken * 7 // 6}", tmp_path], check=True)
+            warning = re.compile(r"storage has used [89]\d% of its room")
+            expect(page.locator("#summary.bad")).to_contain_text(warning)
+            status = [os.environ["BATON"], "status", "--storage", node.option("--storage")]
+            assert "is short of room" in node.run("env", f"BATON_SECRET={SECRET}", *status)
+            node.psql("CREATE TABLE t AS SELECT 1")
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
+
+
+def test_a_node_that_keeps_crashing_is_named_while_it_is_in(page: Page) -> None:
+    with baton_up() as (node, _, victim):
+        open_page(page, node)
+        for _crash in range(2):
+            before = node.psql("SELECT life FROM baton_nodes WHERE id = 3").strip()
+            os.kill(victim.pid(), signal.SIGKILL)
+            is_back = f"SELECT life > {before} FROM baton_nodes WHERE id = 3"
+            eventually(partial(node.answers, is_back, "t"))
+        expect(page.locator("#summary.bad")).to_contain_text(
+            "3 of 3 members serving, node 3 out repeatedly"
+        )
+
+
+def test_the_slowest_statement_and_the_blocker_are_shown(page: Page) -> None:
+    with baton_up() as (node, *_), psycopg.connect(node.url()) as holder:
+        node.psql("CREATE TABLE account AS SELECT 7 id; ALTER TABLE account ADD PRIMARY KEY (id)")
+        node.psql("".join(f"SELECT pg_sleep(0.002) busy{n};" * 250 for n in range(5)))
+        node.psql("SELECT pg_sleep(0.4) AS slow")
+        open_page(page, node)
+        expect(page.locator("#slowest")).to_contain_text("AS slow")
+        holder.execute("SELECT FROM account FOR UPDATE")
+        with subprocess.Popen(["psql", "-Xqc", "DELETE FROM account"], env=node.environment()):
+            try:
+                cells = page.locator("#waits td")
+                expect(cells.nth(3)).to_have_text(str(holder.info.backend_pid))
+                assert cells.all_inner_texts()[:2] == ["account", "7"]
+                cells.first.select_text()
+                waited = cells.last.inner_text()
+                expect(cells.last).not_to_have_text(waited)
+                assert page.evaluate("getSelection().toString()") == "account"
+            finally:
+                holder.rollback()
+        page.set_viewport_size({"width": 390, "height": 800})
+        assert page.locator("#statements td").first.evaluate("it => it.offsetWidth") >= 260
+
+
+def test_asking_for_an_id_is_no_commit(page: Page) -> None:
+    with baton_up() as (node, *_):
+        node.psql("CREATE TABLE t (n int)")
+
+        def commits() -> int:
+            metrics = page.request.get(f"http://127.0.0.1:{node.http_port()}/metrics").text()
+            return int(re.findall(r"\nbaton_commits_total (\d+)", metrics)[0])
+
+        before = commits()
+        node.psql("SELECT baton_next_xact_id(); SELECT 1; INSERT INTO t VALUES (1);" * 10)
+        assert commits() - before == 20

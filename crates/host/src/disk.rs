@@ -73,6 +73,12 @@ pub trait Disk: Send + Sync {
     fn create_dir_all(&self, path: &Path) -> io::Result<()>;
     fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
     fn made_at(&self, directory: &Path) -> Option<SystemTime>;
+    fn taken_by(&self, _: &Path) -> Option<u64> {
+        None
+    }
+    fn free_beside(&self, _: &Path) -> Option<u64> {
+        None
+    }
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_dir(&self, directory: &Path) -> io::Result<()>;
@@ -114,6 +120,16 @@ pub fn list(directory: &Path) -> io::Result<Vec<String>> {
 /// disk has the original's.
 pub fn made_at(directory: &Path) -> Option<SystemTime> {
     disk().made_at(directory)
+}
+
+/// The bytes that all files below a directory take, if the file system says. Holes take none.
+pub fn taken_by(directory: &Path) -> Option<u64> {
+    disk().taken_by(directory)
+}
+
+/// The bytes that are left for this process on a directory's disk, if that says.
+pub fn free_beside(directory: &Path) -> Option<u64> {
+    disk().free_beside(directory)
 }
 
 /// Renames a file, atomically replacing any at `to`.

@@ -17,17 +17,24 @@ function showList(selector, headings, list, cells) {
 }
 
 /** @param {Partial<Busiest>} busiest */
-export function showBusiest({ rows, statements, unforwarded, tables }) {
+export function showBusiest({ rows, statements, slowest, waits, unforwarded, tables }) {
   showList("#hot-rows", ["Table", "Key", "Locks/s", "Waits/s"], rows, (it) => [
     it.table_name ?? "–",
     it.index_name ? `an entry of ${it.index_name}` : (it.key ?? "–"),
     ...[it.locks_per_s, it.waits_per_s].map(count),
   ]);
-  showList("#statements", ["Statement", "Calls", "In all", "Mean", "Longest"], statements, (it) => [
-    it.query,
-    count(it.calls),
-    ...[it.total_exec_time, it.mean_exec_time, it.max_exec_time].map(millis),
+  const blocked = ["Table", "Key", "Waiter", "Blocker", "Its node", "Waited"];
+  showList("#waits", blocked, waits, (it) => [
+    it.table_name ?? it.locktype,
+    ...[it.key, it.pid, it.blocking_pid, it.blocking_node_id].map((cell) => String(cell ?? "–")),
+    millis(it.waited_ms),
   ]);
+  for (const [id, list] of Object.entries({ statements, slowest }))
+    showList(`#${id}`, ["Statement", "Calls", "In all", "Mean", "Longest"], list, (it) => [
+      it.query,
+      count(it.calls),
+      ...[it.total_exec_time, it.mean_exec_time, it.max_exec_time].map(millis),
+    ]);
   showList("#unforwarded", ["Statement", "Why", "Transactions"], unforwarded, (it) => [
     it.query,
     it.reason,

@@ -27,9 +27,24 @@ export function svg(name, attributes, ...children) {
 /** @param {string} kind @param {Child[]} cells */
 const row = (kind, cells) => html("tr", "", ...cells.map((cell) => html(kind, "", cell)));
 
+/**
+ * Gives an element these children. Those that look the same stay, and so keep the focus and the selection.
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+export function update(parent, children) {
+  for (const [i, child] of children.entries()) {
+    const old = parent.childNodes[i];
+    if (!old) parent.append(child);
+    else if (!old.cloneNode().isEqualNode(child.cloneNode())) old.replaceWith(child);
+    else if (old instanceof Element) update(old, [...child.childNodes]);
+  }
+  for (const surplus of [...parent.childNodes].slice(children.length)) surplus.remove();
+}
+
 /** @param {string} selector @param {string[]} headings @param {Child[][]} rows */
 export function fillTable(selector, headings, rows) {
-  find(selector).replaceChildren(row("th", headings), ...rows.map((cells) => row("td", cells)));
+  update(find(selector), [row("th", headings), ...rows.map((cells) => row("td", cells))]);
 }
 
 /** @param {number[]} numbers */

@@ -3,7 +3,7 @@
 import { absentNodes, dismiss } from "./absent.js";
 import { showBusiest } from "./busiest.js";
 import { addSample } from "./charts.js";
-import { count, duration, fillTable, find, html, millis, sum, tell } from "./draw.js";
+import { count, duration, fillTable, find, html, millis, sum, tell, update } from "./draw.js";
 import { showRecoveries } from "./recoveries.js";
 
 /** @import { Busiest, Cluster, Member, Report, Spread, StorageServer } from "./types.js" */
@@ -16,6 +16,9 @@ import { showRecoveries } from "./recoveries.js";
 const RECENT_START_S = 600;
 /** Servers that started closer together than this were started together. */
 const SAME_START_S = 3;
+
+/** A node that has left so often within so long is pointed out, even while it is a member. */
+const [UNSTEADY_EXITS, UNSTEADY_S] = [2, 30];
 
 /** Each life's last report. @type {Map<number, Counts>} */
 const earlier = new Map();
@@ -98,8 +101,7 @@ function showNodes(nodes, absent) {
   });
   for (const { id, sql } of absent) {
     const button = html("button", "", "Dismiss");
-    // The table is drawn afresh each second, which could come between a press and its release.
-    button.addEventListener("pointerdown", () => dismiss(id));
+    button.setAttribute("aria-label", `Dismiss node ${id}`);
     button.addEventListener("click", () => dismiss(id));
     const state = html("span", "", html("b", "bad", "out"), " ", button);
     rows.push([String(id), sql, state, ...headings.slice(3).map(() => "")]);
@@ -137,19 +139,32 @@ function restartedServers({ nodes, storage }) {
   return storage.filter((it) => it.uptime_s !== null && it.uptime_s < limit);
 }
 
-/** @param {StorageServer[]} servers @param {StorageServer[]} restarted */
-function showStorage(servers, restarted) {
-  const rows = servers.map((server) => {
-    const { address, state, percent, disk_use, uptime_s } = server;
+/** @param {Cluster} cluster */
+function unsteadyNodes({ nodes, recoveries, now_us }) {
+  const changes = nodes.flatMap((it) => it.report?.changes ?? []);
+  const exits = recoveries
+    .filter((it) => now_us - it.started_us < UNSTEADY_S * 1e6)
+    .flatMap(({ view }) => [
+      ...new Set(changes.flatMap((it) => (it.view === view ? it.gone : []))),
+    ]);
+  return exits.filter((id) => exits.filter((it) => it === id).length >= UNSTEADY_EXITS);
+}
+
+/** @param {Cluster} cluster @param {StorageServer[]} restarted */
+function showStorage({ storage, nearly_full }, restarted) {
+  const rows = storage.map((server) => {
+    const { address, state, percent, log_bytes, room, percent_full, uptime_s } = server;
     const progress = percent === null ? state : `${state}, ${percent}%`;
     return [
       address,
       html("b", state === "in sync" ? "good" : "bad", progress),
       html("span", restarted.includes(server) ? "bad" : "", duration(uptime_s)),
-      ...[disk_use?.block_bytes, disk_use?.log_bytes].map((it) => count(it && it / 2 ** 20)),
+      ...[room?.block_bytes, log_bytes, room?.free_bytes].map((it) => count(it && it / 2 ** 20)),
+      html("span", (percent_full ?? 0) >= nearly_full ? "bad" : "", count(percent_full)),
     ];
   });
-  fillTable("#storage", ["Address", "State", "Up for", "Blocks, MiB", "Logs, MiB"], rows);
+  const sizes = ["Blocks, MiB", "Logs, MiB", "Free, MiB", "Full, %"];
+  fillTable("#storage", ["Address", "State", "Up for", ...sizes], rows);
 }
 
 /** @param {Spread | null} spread */
@@ -170,14 +185,18 @@ function showBlockServers(spread) {
 /** @param {unknown[]} list @param {string} what */
 const ifAny = (list, what) => (list.length ? [`${list.length} ${what}`] : []);
 
-/** @param {Spread} spread */
-function troublesOfBlocks({ is_known, servers, short_slices, unavailable_slices }) {
+/** @param {Spread} spread @param {number} nearlyFull */
+function troublesOfBlocks({ is_known, servers, short_slices, unavailable_slices }, nearlyFull) {
   if (!is_known) return ["the block servers' state is not known"];
   const behind = servers.filter((it) => it.state !== "in sync");
   const full = servers.filter((it) => it.percent_full === 100);
+  const filling = servers.filter(
+    (it) => (it.percent_full ?? 0) >= nearlyFull && !full.includes(it),
+  );
   return [
     ...ifAny(behind, `of ${servers.length} block servers not in sync`),
     ...ifAny(full, `of ${servers.length} block servers full`),
+    ...ifAny(filling, `of ${servers.length} block servers nearly full`),
     ...ifAny(short_slices, "slices short of copies"),
     ...ifAny(unavailable_slices, "slices unavailable"),
   ];
@@ -197,7 +216,7 @@ function show(cluster) {
     "out",
   );
   const silent = nodes.filter((node) => !node.report).map((node) => node.id);
-  troubles.push(...tell(silent, "silent"));
+  troubles.push(...tell(silent, "silent"), ...tell(unsteadyNodes(cluster), "out repeatedly"));
   // A node that hears few others suspects itself, though it may be the only sound one.
   const suspects =
     2 * silent.length < nodes.length ? sick : sick.filter((it) => silent.includes(it.id));
@@ -207,12 +226,14 @@ function show(cluster) {
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
   if (nodes.some((node) => node.supplement?.lacks_room)) troubles.push("storage's disk is full");
+  const fullest = Math.max(...storage.map((it) => it.percent_full ?? 0));
+  if (fullest >= cluster.nearly_full) troubles.push(`storage has used ${fullest}% of its room`);
   for (const { name, is_lost, bytes, most_bytes } of cluster.slots) {
     const percent = Math.floor((100 * bytes) / (most_bytes ?? Infinity));
     if (is_lost) troubles.push(`slot ${name} is lost`);
     else if (percent >= 50) troubles.push(`slot ${name} has used ${percent}% of its room`);
   }
-  if (blocks) troubles.push(...troublesOfBlocks(blocks));
+  if (blocks) troubles.push(...troublesOfBlocks(blocks, cluster.nearly_full));
   for (const { address, uptime_s } of restarted)
     troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);
   say(
@@ -222,7 +243,7 @@ function show(cluster) {
   addSample({ ...figuresOf(nodes), view, isOutage: serving === 0 });
   showNodes(nodes, absent);
   showTraffic(nodes);
-  showStorage(storage, restarted);
+  showStorage(cluster, restarted);
   showBlockServers(blocks);
   showRecoveries(cluster.recoveries, members);
 }
@@ -238,7 +259,8 @@ function showSilence() {
 
 /** @param {string} text @param {boolean} isGood */
 function say(text, isGood) {
-  Object.assign(find("#summary"), { textContent: text, className: isGood ? "good" : "bad" });
+  find("#summary").className = isGood ? "good" : "bad";
+  update(find("#summary"), [new Text(text)]);
 }
 
 /**

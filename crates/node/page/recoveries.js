@@ -1,6 +1,6 @@
 // Draws each recovery as a timeline of its phases.
 
-import { count, find, html, millis, svg, tell } from "./draw.js";
+import { count, find, html, millis, svg, tell, update } from "./draw.js";
 
 /** @import { Change, Member, Recovery } from "./types.js" */
 /** @typedef {Recovery & { cause: string, absences: string[], detect_ms: number, members: number }} Step The work for one view, of those members that still report it. */
@@ -11,6 +11,9 @@ const LABELS = new Map([
   ["replay", "end of background replay"],
 ]);
 const [WIDTH, LEFT, RIGHT, ROW] = [1060, 20, 200, 17];
+
+/** A node that restarts forgets its part, so this has the fullest account of each view. @type {Map<number, Step>} */
+const fullest = new Map();
 
 /** @param {Change[]} changes What the nodes saw of one view. A newcomer doesn't know who went. */
 function causeOf(changes) {
@@ -148,7 +151,13 @@ function article(steps) {
 
 /** @param {Recovery[]} recoveries @param {Member[]} members */
 export function showRecoveries(recoveries, members) {
-  find("#recoveries").replaceChildren(
-    ...chain(stepsOf(recoveries, members)).slice(-SHOWN).toReversed().map(article),
-  );
+  for (const step of stepsOf(recoveries, members)) {
+    const known = fullest.get(step.view);
+    if (!known || !isDone(known) || step.reporting >= known.reporting) fullest.set(step.view, step);
+  }
+  // Views that no node reports any more are over, or are those of a database that was replaced.
+  for (const view of fullest.keys())
+    if (recoveries.length && recoveries.every((it) => it.view !== view)) fullest.delete(view);
+  const steps = recoveries.flatMap((it) => fullest.get(it.view) ?? []);
+  update(find("#recoveries"), chain(steps).slice(-SHOWN).toReversed().map(article));
 }

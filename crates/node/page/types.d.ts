@@ -1,6 +1,10 @@
 // What `/cluster.json` holds, as far as the page uses it. `src/cluster.rs` makes it.
 
 export interface Cluster {
+  /** By the clock of the node that answers. */
+  now_us: number;
+  /** The percentage from which a disk needs attention. */
+  nearly_full: number;
   view: number;
   /** The dead lives whose logs are still needed. */
   unretired: number[];
@@ -49,7 +53,9 @@ export interface StorageServer {
   state: string;
   /** How much it has copied, while it is copying. */
   percent: number | null;
-  disk_use: { block_bytes: number; log_bytes: number } | null;
+  log_bytes: number | null;
+  room: { block_bytes: number; used_bytes: number; free_bytes: number } | null;
+  percent_full: number | null;
   uptime_s: number | null;
 }
 
@@ -74,8 +80,20 @@ export interface BlockServer {
 export interface Busiest {
   rows: HotRow[] | null;
   statements: StatementCost[] | null;
+  slowest: StatementCost[] | null;
+  waits: LockWait[] | null;
   unforwarded: Unforwarded[] | null;
   tables: TableUse[] | null;
+}
+
+export interface LockWait {
+  pid: number;
+  locktype: string;
+  table_name: string | null;
+  key: string | null;
+  waited_ms: number;
+  blocking_pid: number | null;
+  blocking_node_id: number | null;
 }
 
 export interface Unforwarded {

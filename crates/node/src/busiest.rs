@@ -29,13 +29,15 @@ impl Busiest {
             rows.truncate(SHOWN);
             Some(rows)
         };
-        let by_time = |rows: &mut [Value]| {
-            let time = |row: &Value| row["total_exec_time"].as_f64().unwrap_or(0.0);
-            rows.sort_by(|a, b| time(b).total_cmp(&time(a)));
+        let by = |column: &'static str| {
+            let time = move |row: &Value| row[column].as_f64().unwrap_or(0.0);
+            move |rows: &mut [Value]| rows.sort_by(|a, b| time(b).total_cmp(&time(a)))
         };
         json!({
             "rows": leading("baton_hot_rows", &|_| {}).await,
-            "statements": leading("pg_stat_statements", &by_time).await,
+            "statements": leading("pg_stat_statements", &by("total_exec_time")).await,
+            "slowest": leading("pg_stat_statements", &by("max_exec_time")).await,
+            "waits": leading("baton_lock_waits", &by("waited_ms")).await,
             "unforwarded": leading("baton_unforwarded", &|_| {}).await,
             "tables": leading("pg_stat_user_tables", &|rows| self.rank_tables(rows)).await,
         })

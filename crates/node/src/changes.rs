@@ -57,12 +57,22 @@ impl Changes {
         Self { members: view.members.clone(), ..Self::default() }
     }
 
-    pub fn note_end(&mut self, view: ViewNumber, why: &EndReason) {
-        if *why != EndReason::Evicted {
-            let now = baton_host::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-            let absence = Absence { view, began_us: now.as_micros() as u64, why: why.to_string() };
-            remember(&mut self.absences, absence);
-        }
+    /// `view` is the last of that `life`.
+    pub fn note_end(
+        &mut self,
+        view: &View,
+        life: LifeId,
+        why: &EndReason,
+        membership: &Membership,
+    ) {
+        let why = match why {
+            EndReason::Evicted => return,
+            EndReason::Minority => format!("{why}{}", unheard(view, life, membership)),
+            _ => why.to_string(),
+        };
+        let now = baton_host::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let absence = Absence { view: view.number, began_us: now.as_micros() as u64, why };
+        remember(&mut self.absences, absence);
     }
 
     fn note_departures(&mut self, departures: impl IntoIterator<Item = (NodeId, Departure)>) {
@@ -96,6 +106,19 @@ impl Changes {
         if !(change.joined.is_empty() && change.gone.is_empty()) {
             remember(&mut self.recent, change);
         }
+    }
+}
+
+/// Names the other members that have been silent for at least half as long as any.
+fn unheard(view: &View, life: LifeId, membership: &Membership) -> String {
+    let others = view.members.iter().filter(|it| it.life != life);
+    let silences = BTreeMap::from_iter(others.map(|it| (it.node, membership.silence_of(it))));
+    let least = silences.values().flatten().max().map_or(Duration::ZERO, |it| *it / 2);
+    let silent = silences.iter().filter(|(_, silence)| silence.is_none_or(|it| it >= least));
+    match &Vec::from_iter(silent.map(|(node, _)| node.to_string()))[..] {
+        [] => String::new(),
+        [node] => format!(", since node {node} was silent"),
+        nodes => format!(", since nodes {} were silent", nodes.join(", ")),
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_model::{LifeId, Member, NodeId, ViewNumber};
 use baton_sql::Recovery;
-use baton_storage::{Mirror, Spread};
+use baton_storage::{Mirror, NEARLY_FULL, Room, Spread};
 use futures::future::{join_all, join4};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -109,16 +109,19 @@ pub(crate) async fn describe(state: &State) -> Value {
             "report": report, "supplement": supplement,
         })
     }));
-    let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime, .. }| {
+    let storage = mirrors.iter().map(|Mirror { address, state, disk_use, room, uptime, .. }| {
         json!({
             "address": address, "state": state.to_string(), "percent": state.percent(),
-            "disk_use": disk_use, "uptime_s": uptime.map(|time| time.as_secs()),
+            "log_bytes": disk_use.map(|it| it.log_bytes), "room": room,
+            "percent_full": room.map(Room::percent_full), "uptime_s": uptime.map(|time| time.as_secs()),
         })
     });
     let storage: Vec<_> = storage.collect();
     let sick = state.sick_nodes().into_iter();
     let sick: Vec<_> = sick.map(|(id, why)| json!({ "id": id, "why": why.to_string() })).collect();
+    let now = baton_host::wall_clock().duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
     json!({
+        "now_us": now.as_micros() as u64, "nearly_full": NEARLY_FULL,
         "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
         "sick": sick, "slots": slots, "blocks": spread.as_ref().map(describe_spread), "recoveries": recoveries,
     })

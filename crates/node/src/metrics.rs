@@ -6,7 +6,7 @@ use baton_host::WorkerTimes;
 use baton_http::{Exposition, Labels};
 use baton_model::waits::Cause;
 use baton_sql::{SlotLag, Waits};
-use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Spread};
+use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Room, Spread};
 
 use crate::cluster::Report;
 
@@ -104,10 +104,11 @@ fn storage(text: &mut Exposition, mirrors: &[Mirror]) {
         "1 while this node reaches the storage server, and that is in sync",
         in_sync.map(|(address, is_in_sync)| (label("address", address), u64::from(is_in_sync))),
     );
-    let sizes = mirrors.iter().filter_map(|it| {
-        it.disk_use.map(|used| (label("address", &it.address), used.block_bytes + used.log_bytes))
-    });
-    text.family("storage_bytes", "The size of a storage server's blocks and logs", sizes);
+    let each = |figure: fn(Room) -> u64| {
+        mirrors.iter().filter_map(move |it| Some((label("address", &it.address), figure(it.room?))))
+    };
+    text.family("storage_bytes", "What a storage server's folder takes", each(|it| it.used_bytes));
+    text.family("storage_free_bytes", "The room left on its disk", each(|it| it.free_bytes));
 }
 
 fn lags(text: &mut Exposition, slots: &[SlotLag]) {

@@ -123,7 +123,7 @@ impl State {
     /// Empty until storage has first answered.
     pub async fn mirrors(&self) -> Vec<Mirror> {
         match self.membership.get() {
-            Some(membership) => membership.storage().mirrors().await,
+            Some(membership) => membership.storage().mirrors_with_room().await,
             None => Vec::new(),
         }
     }
@@ -277,7 +277,7 @@ async fn live(
             Err(_evicted) => {}
         }
         let why = life.ended().await;
-        state.changes.lock().note_end(life.view().number, why);
+        state.changes.lock().note_end(&life.view(), life.id(), why, membership);
         state.parts.lock().take();
     }
 }

@@ -134,6 +134,7 @@ pub(crate) async fn prepare_with(
         plan.has(|op| matches!(op, Operator::Virtual { relation: Relation::Virtual(_), .. }));
     crate::end_long_turn().await;
     let (mut known, mut bound) = (planner::Known::default(), None);
+    known.is_explained = explain.is_some();
     let planned = metered(|| {
         bound = plan
             .has(|op| matches!(op, Operator::Scan(_)))

@@ -27,6 +27,7 @@ pub(crate) struct Variants {
     bound: Plan,
     /// Whether the general plan could be better for the parameters' values alone.
     asks: bool,
+    is_explained: bool,
     /// With the version of the statistics that they were made by. The newest is first.
     made: Mutex<(u64, Arc<VecDeque<Arc<Variant>>>)>,
 }
@@ -42,7 +43,7 @@ impl Variants {
     pub fn new(bound: Plan, general: &Plan, known: Known) -> Option<Box<Self>> {
         let (asks, made) = (!known.assumptions.borrow().is_empty(), Mutex::default());
         let has_choice = general.has(|it| matches!(it, Operator::Scan(scan) if !scan.is_by_key()));
-        has_choice.then(|| Box::new(Self { bound, asks, made }))
+        has_choice.then(|| Box::new(Self { bound, asks, is_explained: known.is_explained, made }))
     }
 
     pub fn choose(&self, env: &dyn Environment, parameters: &[Value]) -> Result<Arc<Variant>> {
@@ -74,6 +75,7 @@ impl Variants {
         let transaction = env.access().transaction();
         let cache_blocks = transaction.connection().database().forest().cache().capacity() as f64;
         let mut known = Known { values: Some(values), tables, cache_blocks, ..Known::default() };
+        known.is_explained = self.is_explained;
         let plan = metered(|| {
             let mut plan = crate::with_stack(|| self.bound.clone());
             planner::plan(env, &mut known, &mut plan).map(|()| plan)

@@ -47,6 +47,8 @@ pub use server::{
     BlockServer, BlockServerConfig, BlockServerFigures, NotAdmitted, Part, Seed, Seeding, Seeds,
     Server, ServerConfig, ServerError,
 };
-pub use status::{BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, Spread};
+pub use status::{
+    BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, NEARLY_FULL, Room, Spread,
+};
 pub use ticks::Ticks;
 pub use time::{ClusterTime, Time};

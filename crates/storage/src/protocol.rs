@@ -110,6 +110,8 @@ pub enum Hello {
     /// Answered by an `Option<SystemTime>`: when the folder was made or copied. It is sent only to a server
     /// that supports level 2.
     MadeAt,
+    /// Answered by an `Option<Room>`. It is sent only to a server that supports level 3.
+    Room,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

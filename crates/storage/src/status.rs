@@ -8,12 +8,17 @@ use serde::{Deserialize, Serialize};
 use crate::Condition;
 use crate::map::{Map, ServerId, SliceId, Standing, Team};
 
+/// From this percentage on, an operator is warned that a disk is filling.
+pub const NEARLY_FULL: u64 = 80;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mirror {
     pub address: String,
     pub state: MirrorState,
     /// Unknown while it is unreachable.
     pub disk_use: Option<DiskUse>,
+    /// Unknown unless it was [asked for](crate::Storage::mirrors_with_room), and the server could say.
+    pub room: Option<Room>,
     pub uptime: Option<Duration>,
     pub levels: Option<baton_model::Levels>,
 }
@@ -72,6 +77,26 @@ pub struct DiskUse {
     pub block_bytes: u64,
     /// The journal's segments, including those kept ready.
     pub log_bytes: u64,
+}
+
+/// As the file system counts it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub block_bytes: u64,
+    /// Those of the whole folder.
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// The share of its room that a server takes. Others' files on the same disk are no part of that room.
+fn percent_full(used: u64, free: u64) -> u64 {
+    used * 100 / used.saturating_add(free).max(1)
+}
+
+impl Room {
+    pub fn percent_full(self) -> u64 {
+        percent_full(self.used_bytes, self.free_bytes)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,8 +160,7 @@ impl BlockServerStatus {
     /// The share of its room that its blocks take.
     pub fn percent_full(&self) -> Option<u64> {
         let Condition { block_bytes, free_bytes, is_disk_full, .. } = self.condition?;
-        let room = block_bytes.saturating_add(free_bytes).max(1);
-        Some(if is_disk_full { 100 } else { block_bytes * 100 / room })
+        Some(if is_disk_full { 100 } else { percent_full(block_bytes, free_bytes) })
     }
 }
 

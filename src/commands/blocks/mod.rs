@@ -71,5 +71,5 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 fn free_bytes(dir: &Path) -> u64 {
-    rustix::fs::statvfs(dir).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
+    baton_host::disk::free_beside(dir).unwrap_or(0)
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -65,6 +65,19 @@ impl Disk for OsDisk {
     fn made_at(&self, directory: &Path) -> Option<SystemTime> {
         // Some file systems that keep no such time give zero.
         fs::metadata(directory).ok()?.created().ok().filter(|&time| time > SystemTime::UNIX_EPOCH)
+    }
+
+    fn taken_by(&self, directory: &Path) -> Option<u64> {
+        // A file may be removed meanwhile, and `lost+found` may be closed to us.
+        let of = |entry: io::Result<fs::DirEntry>| {
+            let (metadata, path) = entry.and_then(|it| Ok((it.metadata()?, it.path()))).ok()?;
+            if metadata.is_dir() { self.taken_by(&path) } else { Some(metadata.blocks() * 512) }
+        };
+        Some(fs::read_dir(directory).ok()?.filter_map(of).sum())
+    }
+
+    fn free_beside(&self, directory: &Path) -> Option<u64> {
+        rustix::fs::statvfs(directory).ok().map(|disk| disk.f_bavail * disk.f_frsize)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -55,7 +55,7 @@ impl Binder<'_, '_> {
         }
         let mut found = self.for_write(old, command, Age::Existing, reads)?;
         let mut nodes = vec![rows];
-        while let Some(Node { operator, inputs }) = nodes.pop() {
+        while let Some(Node { operator, inputs, .. }) = nodes.pop() {
             if let Operator::Scan(scan) = operator
                 && scan.row.first == old.first
             {

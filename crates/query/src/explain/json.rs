@@ -52,6 +52,11 @@ impl Serialize for Placed<'_> {
             };
             map.serialize_entry("Parent Relationship", relationship)?;
         }
+        if let Some(expected) = step.expected {
+            map.serialize_entry("Total Cost", &(expected.cost.round() as u64))?;
+            map.serialize_entry("Plan Rows", &(expected.rows.round() as u64))?;
+            map.serialize_entry("Guessed", &expected.is_guessed)?;
+        }
         if let Some(measured) = step.measured {
             if options.timing {
                 map.serialize_entry("Actual Total Time", &measured.milliseconds_per_loop())?;

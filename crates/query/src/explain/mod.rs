@@ -73,7 +73,7 @@ pub(crate) fn describe(
     measurements: Option<&Measurements>,
     totals: Option<Totals>,
 ) -> Vec<String> {
-    let walk = Walk { names: &Names::new(context, plan), verbose: options.verbose, measurements };
+    let walk = Walk { names: &Names::new(context, plan), options, measurements };
     let mut root = walk.step(&plan.root);
     root.output = options.verbose.then(|| walk.names.each(&plan.outputs));
     for (at, subquery) in plan.subqueries.iter().enumerate() {
@@ -92,7 +92,7 @@ pub(crate) fn describe(
 #[derive(Clone, Copy)]
 struct Walk<'a> {
     names: &'a Names<'a>,
-    verbose: bool,
+    options: Explain,
     measurements: Option<&'a Measurements>,
 }
 
@@ -110,7 +110,8 @@ impl Walk<'_> {
         let mut step = Step::of(node, self.names);
         step.note("Filter", Detail::Text(self.names.list(filters, " AND ")));
         let output = || top.row_slots().into_iter().map(|slot| self.names.slot(slot)).collect();
-        step.output = self.verbose.then(output);
+        step.output = self.options.verbose.then(output);
+        step.expected = top.expected.filter(|_| self.options.costs);
         step.measured = self.measurements.map(|all| all.update(top, |measured| *measured));
         let (mut inputs, mut ctes) = (&node.inputs[..], &[][..]);
         match &node.operator {

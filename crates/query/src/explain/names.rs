@@ -38,6 +38,9 @@ impl<'a> Names<'a> {
         let spelled = |values: &[(Slot, Expr)]| {
             values.iter().map(|(slot, value)| (*slot, self.expr(value))).collect::<Vec<_>>()
         };
+        let numbered = |slots: &[Slot], prefix: &str| {
+            slots.iter().zip(1..).map(|(slot, at)| (*slot, format!("{prefix}column{at}"))).collect()
+        };
         let named: Vec<_> = match &node.operator {
             Operator::Scan(scan) => {
                 let table = quote_ident(scan.alias.as_ref().unwrap_or(&scan.row.table.name)) + ".";
@@ -61,6 +64,28 @@ impl<'a> Names<'a> {
                     (*slot, format!("{}({args})", call.function.name))
                 };
                 calls.iter().map(call).chain(spelled(keys)).collect()
+            }
+            Operator::Combine(Combine { slots, sources, .. }) => {
+                slots.iter().copied().zip(self.each(sources.iter().take(1).flatten())).collect()
+            }
+            Operator::Values { slots, .. } => numbered(slots, ""),
+            Operator::CteScan(scan) => numbered(&scan.slots, &(quote_ident(&scan.name) + ".")),
+            Operator::Window(window) => {
+                let name = |function: &WindowFunction| match function {
+                    WindowFunction::Aggregate(it) => it.name.to_owned(),
+                    other => format!("{other:?}"),
+                };
+                let call = |(slot, call): &(Slot, WindowCall)| {
+                    (
+                        *slot,
+                        format!(
+                            "{}({}) OVER (?)",
+                            name(&call.function),
+                            self.list(&call.args, ", ")
+                        ),
+                    )
+                };
+                window.calls.iter().map(call).collect()
             }
             Operator::Expand { calls, .. } => {
                 calls.iter().map(|(slot, call)| (*slot, call.name().to_owned())).collect()

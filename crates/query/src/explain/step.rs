@@ -12,6 +12,7 @@ pub(super) struct Step {
     pub title: String,
     /// The same in parts, under PostgreSQL's names for them.
     pub facts: Vec<(&'static str, String)>,
+    pub expected: Option<Expected>,
     pub measured: Option<Measured>,
     /// With `VERBOSE`, the values in each of its rows.
     pub output: Option<Vec<String>>,

@@ -4,6 +4,7 @@ use baton_syntax::Explain;
 
 use super::step::{Role, Step};
 use super::{Measured, Totals, milliseconds};
+use crate::plan::Expected;
 
 pub(super) fn lines(root: &Step, options: Explain, totals: Option<Totals>) -> Vec<String> {
     let mut lines = Vec::new();
@@ -20,7 +21,10 @@ pub(super) fn lines(root: &Step, options: Explain, totals: Option<Totals>) -> Ve
 fn write(step: &Step, indent: Option<usize>, options: Explain, lines: &mut Vec<String>) {
     let arrow = indent.map_or(String::new(), |indent| format!("{:indent$}->  ", ""));
     let actual = step.measured.map_or(String::new(), |measured| actual(measured, options));
-    lines.push(format!("{arrow}{}{actual}", step.title));
+    let expected = step.expected.map_or(String::new(), |Expected { rows, cost, is_guessed }| {
+        format!("  (cost={cost:.0} rows={rows:.0}{})", if is_guessed { " guessed" } else { "" })
+    });
+    lines.push(format!("{arrow}{}{expected}{actual}", step.title));
     let inner = arrow.len() + 2;
     let output = step.output.iter().filter(|it| !it.is_empty()).map(|it| ("Output", it.join(", ")));
     for (label, text) in output.chain(step.details.iter().map(|(label, it)| (*label, it.text()))) {

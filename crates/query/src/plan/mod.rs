@@ -58,7 +58,7 @@ impl Plan {
         let mut nodes =
             Vec::from_iter(self.subqueries.iter_mut().map(|subquery| &mut subquery.node));
         nodes.push(&mut self.root);
-        while let Some(Node { operator, inputs }) = nodes.pop() {
+        while let Some(Node { operator, inputs, .. }) = nodes.pop() {
             visit(operator);
             nodes.extend(inputs);
         }

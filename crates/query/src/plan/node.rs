@@ -12,6 +12,18 @@ use super::*;
 pub struct Node {
     pub operator: Operator,
     pub inputs: Vec<Node>,
+    /// The planner notes it on scans and joins, and for `EXPLAIN` on all.
+    pub expected: Option<Expected>,
+}
+
+/// What the planner took one run of a node to give. A scan's counts the filter above it too.
+#[derive(Clone, Copy, Debug)]
+pub struct Expected {
+    pub rows: f32,
+    /// In rows of a scan.
+    pub cost: f32,
+    /// It rests on no statistics and no key.
+    pub is_guessed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -75,7 +87,7 @@ pub enum Operator {
 
 impl Node {
     pub fn new(operator: Operator, inputs: impl Into<Vec<Node>>) -> Self {
-        Self { operator, inputs: inputs.into() }
+        Self { operator, inputs: inputs.into(), expected: None }
     }
 
     /// One row with no columns.

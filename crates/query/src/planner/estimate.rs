@@ -50,6 +50,19 @@ impl Estimate {
         Self { rows: rows.max(self.rows.min(2.0)), ..self }
     }
 
+    pub fn expected(self) -> Option<Expected> {
+        let is_guessed = !self.is_measured && self.rows > 1.0;
+        Some(Expected { rows: self.rows as f32, cost: self.cost as f32, is_guessed })
+    }
+
+    /// With no more rows than a small table has.
+    pub fn within(self, known: &Known, scan: &Scan) -> Self {
+        match known.tables.get(&scan.row.first) {
+            Some(Size::Small(rows)) => Self { rows: self.rows.min(*rows), ..self },
+            _ => self,
+        }
+    }
+
     /// The cost of meeting `goal` with these rows.
     pub fn total(&self, goal: &Goal) -> f64 {
         match (self.is_ordered, goal.is_limited) {
@@ -83,10 +96,7 @@ pub(super) fn estimate(known: &Known, node: &Node, conditions: Vec<Expr>, goal: 
             let one = path::choose(known, scan, &conditions, goal).estimate;
             let either = path::alternatives(known, scan, &conditions).map(|(_, either)| either);
             let best = either.filter(|either| either.total(goal) < one.total(goal)).unwrap_or(one);
-            match known.tables.get(&scan.row.first) {
-                Some(Size::Small(rows)) => Estimate { rows: best.rows.min(*rows), ..best },
-                _ => best,
-            }
+            best.within(known, scan)
         }
         Operator::Filter(own) => {
             estimate(known, &node.inputs[0], [&conditions[..], own].concat(), goal)
@@ -133,7 +143,12 @@ fn of_other(known: &Known, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> E
         sum = Estimate { rows: sum.rows + input.rows, cost: sum.cost + input.cost, ..input };
     }
     sum.is_ordered &= !inner_goal.order.is_empty() && !matches!(node.operator, Operator::Sort(_));
-    sum.rows = match &node.operator {
+    after(&node.operator, sum).filtered(kept.len())
+}
+
+/// For an operator whose inputs together give `sum`.
+fn after(operator: &Operator, mut sum: Estimate) -> Estimate {
+    sum.rows = match operator {
         Operator::Aggregate { keys, .. } if keys.is_empty() => 1.0,
         Operator::Aggregate { .. } | Operator::Distinct { .. } => sum.filtered(1).rows,
         // Every plan reads its input just once, so only giving the rows again makes a difference.
@@ -149,5 +164,52 @@ fn of_other(known: &Known, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> E
         }
         _ => sum.rows,
     };
-    sum.filtered(kept.len())
+    sum
+}
+
+/// Gives each node of a planned tree an estimate, from those of its scans and joins.
+pub(super) fn complete_estimates(node: &mut Node) -> Estimate {
+    let inputs = Vec::from_iter(
+        node.inputs.iter_mut().map(|it| crate::with_stack(|| complete_estimates(it))),
+    );
+    if let Some(Expected { rows, cost, is_guessed }) = node.expected {
+        return Estimate { is_measured: !is_guessed, ..Estimate::new(rows.into(), cost.into()) };
+    }
+    let add = |sum: Estimate, it: &Estimate| Estimate {
+        is_measured: sum.is_measured && it.is_measured,
+        ..Estimate::new(sum.rows + it.rows, sum.cost + it.cost)
+    };
+    let sources = node.main_input().map_or(&inputs[..], |at| &inputs[at..=at]);
+    let sum = sources.iter().fold(Estimate::measured(0.0, 0.0), add);
+    let estimate = match &node.operator {
+        Operator::Current(_) => Estimate::measured(1.0, 1.0),
+        Operator::Values { rows, .. } => Estimate::measured(rows.len() as f64, rows.len() as f64),
+        _ if inputs.is_empty() => Estimate::new(OTHER_ROWS, OTHER_ROWS),
+        Operator::Filter(_) | Operator::AutoIndex(_)
+            if matches!(node.inputs[0].operator, Operator::Scan(_) | Operator::Race(_)) =>
+        {
+            sum
+        }
+        Operator::Filter(conditions) | Operator::AutoIndex(conditions) => {
+            Estimate { is_measured: false, ..sum.filtered(conditions.len()) }
+        }
+        Operator::Join(Join { kind: JoinKind::Semi | JoinKind::Anti, .. }) => {
+            Estimate::new(inputs[0].rows, sum.cost)
+        }
+        Operator::Join(_) => Estimate::new(inputs[0].rows.max(inputs[1].rows), sum.cost),
+        Operator::Sort(_) => Estimate { cost: sum.cost + sum.rows * SORT_COST, ..sum },
+        Operator::Limit(limit)
+            if let Some(baton_values::Value::Int(count)) =
+                limit.count.as_ref().and_then(Expr::as_constant) =>
+        {
+            let share = (*count as f64 / sum.rows).clamp(0.0, 1.0);
+            Estimate { rows: sum.rows * share, is_measured: sum.is_measured || share < 1.0, ..sum }
+        }
+        other => {
+            let result = after(other, sum);
+            Estimate { is_measured: sum.is_measured && result.rows == sum.rows, ..result }
+        }
+    };
+    node.expected = estimate.expected();
+    estimate
 }

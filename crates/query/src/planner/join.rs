@@ -335,6 +335,7 @@ impl Planner<'_> {
                 let input = &mut join.inputs[step.input];
                 planned.node =
                     self.attach(planned.node, JoinKind::Inner, input, links, step.method);
+                planned.node.expected = step.result.expected();
                 continue;
             };
             let is_named = |step: &Step| named.inputs.contains(&step.input);
@@ -397,10 +398,14 @@ impl Planner<'_> {
             links.extract_if(.., |link| !left.feeds(link) && !link.is_volatile()).collect();
         let mut right = Input::new(self.known, right, on_right);
         let outer = estimate(self.known, &left, on_left.clone(), goal);
-        let (method, _) = right.join_to(self.known, (outer, goal), &links, right.depends_on(&left));
+        let (method, result) =
+            right.join_to(self.known, (outer, goal), &links, right.depends_on(&left));
         let left_goal = if method != Method::Hash { goal.clone() } else { Goal::default() };
         let left = self.plan(left, on_left, &left_goal);
-        let node = self.attach(left.node, kind, &mut right, links, method);
+        let mut node = self.attach(left.node, kind, &mut right, links, method);
+        node.expected = Estimate { rows: result.rows.max(outer.rows), ..result }
+            .expected()
+            .filter(|_| kind == JoinKind::Left);
         Planned { node: filter(node, above), is_ordered: left.is_ordered }
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct Known<'a> {
     pub tables: BTreeMap<Slot, Size>,
     /// How many blocks the node's cache holds.
     pub cache_blocks: f64,
+    /// Whether each node needs an estimate.
+    pub is_explained: bool,
     pub assumptions: RefCell<Vec<Assumption>>,
     /// How often each slot is read.
     pub reads: OnceCell<Vec<usize>>,

@@ -18,7 +18,7 @@ pub(super) fn mark_unless_hashed(search: &mut Node, is_outer: impl Fn(Slot) -> b
 
 pub(super) fn mark(search: &mut Node) {
     let mut nodes = vec![search];
-    while let Some(Node { operator, inputs }) = nodes.pop() {
+    while let Some(Node { operator, inputs, .. }) = nodes.pop() {
         match operator {
             Operator::Materialize(materialize) => materialize.is_lazy = true,
             Operator::Derived(_) => {}
@@ -42,7 +42,7 @@ pub(super) fn note_needs(plan: &mut Plan) {
 }
 
 /// Says how deeply marked nodes are nested from here down. `depths` has the same for each subquery.
-fn visit(Node { operator, inputs }: &mut Node, depths: &[usize]) -> usize {
+fn visit(Node { operator, inputs, .. }: &mut Node, depths: &[usize]) -> usize {
     let below = inputs.iter_mut().map(|input| crate::with_stack(|| visit(input, depths)));
     let mut depth = below.max().unwrap_or(0);
     operator.each_expr(&mut |expr| depth = depth.max(depth_of(expr, depths)));

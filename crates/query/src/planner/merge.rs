@@ -355,7 +355,7 @@ fn take_over_keys(aggregate: &mut Node, columns: &Columns) {
         if read.contains(slot) { key.kind = Kind::Slot(*slot) } else { _ = taken.insert(*slot) }
     }
     let mut nodes = Vec::from_iter(&mut aggregate.inputs);
-    while let Some(Node { operator, inputs }) = nodes.pop() {
+    while let Some(Node { operator, inputs, .. }) = nodes.pop() {
         if let Operator::Extend(values) = operator {
             values.retain(|(slot, _)| !taken.contains(slot));
         }

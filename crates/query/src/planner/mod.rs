@@ -108,6 +108,11 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
     plan.sets = sets;
+    if known.is_explained {
+        for node in plan.subqueries.iter_mut().map(|it| &mut it.node).chain([&mut plan.root]) {
+            estimate::complete_estimates(node);
+        }
+    }
     Ok(())
 }
 

@@ -132,7 +132,8 @@ impl Planner<'_> {
             let are_merged = estimate.is_ordered && !goal.order.is_empty();
             Box::new(Partitions { tables: it.tables.clone(), keys, are_merged })
         });
-        let read = |Choice { mut path, mut served, .. }| {
+        let read = |Choice { mut path, mut served, estimate, .. }| {
+            let expected = estimate.within(known, scan).expected();
             served.sort_unstable();
             if let Some(path) = &mut path {
                 path.conditions = served.iter().map(|at| conditions[*at].clone()).collect();
@@ -140,14 +141,18 @@ impl Planner<'_> {
             let mut scan = Scan { path, partitions: partitions.clone(), ..Scan::clone(scan) };
             // A race knows its rows by their keys.
             scan.wanted[scan.row.table.columns.len()] |= is_race;
-            Node::new(Operator::Scan(Box::new(scan)), [])
+            Node { expected, ..Node::new(Operator::Scan(Box::new(scan)), []) }
         };
         let mut scans: Vec<_> = choices.into_iter().map(read).collect();
         let mut positions = 0..;
         let is_served = |_: &mut Expr| positions.next().is_some_and(|at| served.contains(&at));
         let served = conditions.extract_if(.., is_served).collect();
-        let node =
-            if is_race { Node::new(Operator::Race(served), scans) } else { scans.swap_remove(0) };
+        let node = match is_race {
+            true => {
+                Node { expected: scans[0].expected, ..Node::new(Operator::Race(served), scans) }
+            }
+            false => scans.swap_remove(0),
+        };
         self.filter_with_semi_joins(node, conditions, estimate, goal)
     }
 

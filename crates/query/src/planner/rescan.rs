@@ -190,7 +190,7 @@ impl Rescans<'_> {
     }
 
     fn operator(&mut self, node: &mut Node, mut position: Position) -> bool {
-        let Node { operator, inputs } = node;
+        let Node { operator, inputs, .. } = node;
         match &mut *operator {
             Operator::Derived(_) => return self.derived(node, position),
             Operator::CteScan(_)

@@ -25,9 +25,10 @@ pub struct Statistics {
 }
 
 impl super::Engine {
-    pub(crate) fn count_commit(&self, database: Oid, took: Duration) {
+    /// One that only fetched the next one's ID has no time, and counts only in `pg_stat_database`.
+    pub(crate) fn count_commit(&self, database: Oid, took: Option<Duration>) {
         let mut statistics = self.worker().statistics.lock();
-        statistics.count_commit(took);
+        took.into_iter().for_each(|took| statistics.count_commit(took));
         statistics.endings.entry(database).or_default().0 += 1;
     }
 

@@ -103,7 +103,10 @@ impl Environment {
             "txid_current" | "txid_current_if_assigned" => {
                 Value::Int(FIRST_TXID + self.transaction().rank().await.or_sql()? as i64)
             }
-            "baton_next_xact_id" => Value::Xid8(connection.next_xid().0),
+            "baton_next_xact_id" => {
+                self.asked_for_id.set(true);
+                Value::Xid8(connection.next_xid().0)
+            }
             "pg_xact_status" => match args[0].as_xid8() {
                 // PostgreSQL's invalid ID, and those that stand for its bootstrap and for frozen rows.
                 0 => Value::Null,

@@ -69,6 +69,8 @@ pub(crate) struct Environment {
     pub consulted: Cell<Consulted>,
     /// Whether the transaction has run a query, after which its modes are fixed.
     pub queried: Cell<bool>,
+    /// Whether the transaction has called `baton_next_xact_id()`.
+    pub asked_for_id: Cell<bool>,
     /// The point of view of the last statement, if that only read, and nothing has been done or
     /// received since it started.
     pub last_read: RefCell<Option<Statement>>,
@@ -151,6 +153,7 @@ impl Environment {
             deferred,
             consulted,
             queried,
+            asked_for_id: Cell::default(),
             last_read,
             applied,
             listing,
@@ -174,6 +177,7 @@ impl Environment {
         self.local.transaction_time.set(self.local.statement_time.get());
         self.show_transaction();
         self.queried.set(false);
+        self.asked_for_id.set(false);
         self.revised.take();
         self.frames.start_epoch();
     }

@@ -577,7 +577,8 @@ impl Block {
         env.end();
         self.portals.outlive_transaction();
         env.session.settings.borrow_mut().end_transaction();
-        env.local.engine.count_commit(env.database.oid, open.began.elapsed());
+        let took = (stores || !env.asked_for_id.get()).then(|| open.began.elapsed());
+        env.local.engine.count_commit(env.database.oid, took);
         Ok(())
     }
 

@@ -22,8 +22,9 @@ fn check(cases: &'static [(&str, &str)]) {
     with_session(async move |session| {
         session.run(SCHEMA).await;
         for (statement, expected) in cases {
-            let plan =
-                session.exchange([crate::harness::query(&format!("EXPLAIN {statement}"))]).await;
+            let plan = session
+                .exchange([crate::harness::query(&format!("EXPLAIN (COSTS OFF) {statement}"))])
+                .await;
             let operators =
                 plan.iter().filter(|line| !line.contains(": ") && !line.starts_with(['<', 'E']));
             let operators = operators.map(|line| match line.split_once(" using ") {
@@ -159,7 +160,7 @@ fn the_shorter_of_two_indexes_ends_their_race() {
         session.run("CREATE INDEX ON t (ref)").await;
         let query = "SELECT sum(id) FROM t WHERE tenant = 1 AND ref = 7";
         assert_eq!(session.ask(query).await, "10035, SELECT 1");
-        let plan = session.ask(&format!("EXPLAIN (ANALYZE, TIMING OFF) {query}")).await;
+        let plan = session.ask(&format!("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) {query}")).await;
         assert!(plan.contains("using t_pkey on t (actual rows=88 loops=1)"), "{plan}");
     });
 }
@@ -229,8 +230,9 @@ fn analyze_runs_the_statement_and_counts_its_rows() {
     with_session(async |session| {
         session.run("CREATE TABLE t (n int); EXPLAIN INSERT INTO t VALUES (0)").await;
         let insert = "INSERT INTO t SELECT n FROM generate_series(1, 10) n WHERE n > 7";
-        let plan =
-            session.ask(&format!("EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF) {insert}")).await;
+        let plan = session
+            .ask(&format!("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF) {insert}"))
+            .await;
         assert!(
             plan.contains("Function Scan on generate_series (actual rows=3 loops=1)"),
             "{plan}"

@@ -190,3 +190,30 @@ fn every_node_comes_to_have_statistics_without_being_asked() {
         assert_eq!(second.ask(rows).await, "40000, SELECT 1");
     });
 }
+
+#[test]
+fn explain_shows_what_the_planner_expects_and_whether_it_guesses() {
+    with_session(async |session| {
+        session.run(&format!("{LEDGER}; ANALYZE entry")).await;
+        for (statement, rows) in [
+            ("TABLE entry", "20000"),
+            ("SELECT FROM entry WHERE id = 7", "1"),
+            ("SELECT FROM entry WHERE state = 'pending'", "40"),
+            ("SELECT FROM entry WHERE day = 3 ORDER BY amount", "2000"),
+            ("SELECT FROM entry ORDER BY amount LIMIT 25", "25"),
+            ("SELECT FROM entry a JOIN entry b USING (account)", "400000"),
+            ("SELECT FROM entry a LEFT JOIN entry b ON b.id = a.account", "20000"),
+            ("SELECT count(*) FROM entry", "1"),
+            ("SELECT FROM generate_series(1, 5)", "100 guessed"),
+        ] {
+            let plan = session.ask(&format!("EXPLAIN {statement}")).await;
+            let shown = plan.split_once(" rows=").and_then(|it| it.1.split(')').next());
+            assert_eq!(shown, Some(rows), "{plan}");
+        }
+        let plan = session.ask("EXPLAIN (FORMAT JSON) TABLE entry").await;
+        assert!(plan.contains(r#""Total Cost": 20000"#) && plan.contains(r#""Plan Rows": 20000"#));
+        let union = "SELECT day FROM entry UNION ALL SELECT rank() OVER (ORDER BY id) FROM entry";
+        let plan = session.ask(&format!("EXPLAIN (COSTS OFF, VERBOSE) {union} ORDER BY 1")).await;
+        assert!(!plan.contains("cost=") && !plan.contains('#'), "{plan}");
+    });
+}

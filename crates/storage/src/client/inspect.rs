@@ -34,6 +34,19 @@ impl Storage {
         join_all(addresses.into_iter().map(|address| self.describe(address))).await
     }
 
+    /// The same, with the room on their disks.
+    pub async fn mirrors_with_room(&self) -> Vec<Mirror> {
+        let measure = async |mirror: Mirror| {
+            if mirror.state == MirrorState::Unreachable {
+                return mirror;
+            }
+            let room =
+                baton_host::timeout(PATIENCE / 2, self.link.ask_for_room(&mirror.address)).await;
+            Mirror { room: room.ok().and_then(Result::ok).flatten(), ..mirror }
+        };
+        join_all(self.mirrors().await.into_iter().map(measure)).await
+    }
+
     async fn describe(&self, address: String) -> Mirror {
         let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
         let (report, ours) = (report.ok().and_then(Result::ok), self.link.known().database);
@@ -43,6 +56,7 @@ impl Storage {
             state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
             uptime: report.as_ref().map(|report| report.uptime),
             levels: report.as_ref().map(|report| report.levels),
+            room: None,
             disk_use: report.map(|report| report.disk_use),
         }
     }

@@ -283,13 +283,27 @@ impl Link {
 
     /// Asks the server at `address` when its folder was made. None if it can't say.
     pub async fn ask_when_made(&self, address: &str) -> Result<Option<SystemTime>, ConnectError> {
+        self.ask_if_at(Level::SECOND, address, &Hello::MadeAt).await
+    }
+
+    /// Asks the server at `address` how full its disk is. None if it can't say.
+    pub async fn ask_for_room(&self, address: &str) -> Result<Option<crate::Room>, ConnectError> {
+        self.ask_if_at(Level::THIRD, address, &Hello::Room).await
+    }
+
+    async fn ask_if_at<T: serde::de::DeserializeOwned>(
+        &self,
+        level: Level,
+        address: &str,
+        hello: &Hello,
+    ) -> Result<Option<T>, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
-            if receiver.levels.newest < Level::SECOND {
+            if receiver.levels.newest < level {
                 return Ok(None);
             }
-            sender.send(&Hello::MadeAt);
+            sender.send(hello);
             Ok(receiver.recv().await?)
         })
         .await

@@ -66,6 +66,12 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             sender.send(&service.made_at);
             Err(None)
         }
+        Hello::Room => {
+            sender.send(
+                &baton_host::timeout(HELLO_TIMEOUT, service.gauge.read()).await.ok().flatten(),
+            );
+            Err(None)
+        }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
         Hello::Open(opening) => {
             let tell = |refusal| match refusal {

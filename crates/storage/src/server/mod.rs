@@ -15,6 +15,7 @@ mod connection;
 mod control;
 mod file;
 mod frame;
+mod gauge;
 mod greeting;
 mod health;
 mod holds;

@@ -71,6 +71,7 @@ pub struct Service {
     pub started: baton_host::Instant,
     /// When the folder was made or copied, if its file system says.
     pub made_at: Option<std::time::SystemTime>,
+    pub gauge: super::gauge::Gauge,
     /// The latest time that a node has told of.
     latest_time: AtomicI64,
     raising_ceiling: AtomicBool,
@@ -161,6 +162,7 @@ impl Service {
             saves_begun: AtomicU64::new(0),
             saving_since: Mutex::default(),
             // The folder itself may be a mount point, and older than what it holds.
+            gauge: super::gauge::Gauge::new(folder),
             made_at: disk::made_at(&folder.join("journal")),
             saved_batch: AtomicU64::new(0),
             files: tokio::sync::Mutex::new(files),

@@ -9,6 +9,7 @@ use crate::parser::Parser;
 #[derive(Clone, Copy, Debug)]
 pub struct Explain {
     pub analyze: bool,
+    pub costs: bool,
     pub timing: bool,
     pub summary: bool,
     pub verbose: bool,
@@ -22,7 +23,8 @@ impl Explain {
             ("timing", _) => self.timing = option.flag()?,
             ("summary", _) => self.summary = option.flag()?,
             ("verbose", _) => self.verbose = option.flag()?,
-            ("costs" | "buffers" | "settings" | "wal", _) => _ = option.flag()?,
+            ("costs", _) => self.costs = option.flag()?,
+            ("buffers" | "settings" | "wal", _) => _ = option.flag()?,
             ("format", Some(format @ ("text" | "json"))) => self.json = format == "json",
             ("format", Some(format @ ("xml" | "yaml"))) => {
                 return Err(SqlError::unsupported(format_args!("EXPLAIN in format {format}")));
@@ -40,8 +42,14 @@ impl Explain {
 impl Parser<'_> {
     pub(super) fn explain(&mut self) -> Result<Statement> {
         self.expect("EXPLAIN")?;
-        let mut explain =
-            Explain { analyze: false, timing: true, summary: true, verbose: false, json: false };
+        let mut explain = Explain {
+            analyze: false,
+            costs: true,
+            timing: true,
+            summary: true,
+            verbose: false,
+            json: false,
+        };
         if self.at("(") && !self.at_query_in_parens() {
             self.utility_options()?.iter().try_for_each(|option| explain.set(option))?;
         } else {
