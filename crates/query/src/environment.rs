@@ -36,6 +36,9 @@ pub trait Environment: Context + baton_spill::Owner {
         firing: Firing<'a>,
     ) -> LocalBoxFuture<'a, Result<Option<Vec<Value>>>>;
 
+    /// The calls of triggers that are under way.
+    fn trigger_depth(&self) -> &TriggerDepth;
+
     /// A column's default from its sequence: `nextval`, without the check of privileges.
     /// Only an identity column draws without a privilege on its sequence.
     fn next_value(
@@ -90,5 +93,27 @@ pub struct SessionFunction {
 impl SessionFunction {
     pub(crate) fn signature(&self) -> baton_values::Signature<'static> {
         baton_values::Signature { params: self.params, result: self.result, variadic: false }
+    }
+}
+
+/// What `pg_trigger_depth()` gives. A foreign key's action counts, since PostgreSQL runs that in a trigger.
+#[derive(Default)]
+pub struct TriggerDepth(std::cell::Cell<i32>);
+
+impl TriggerDepth {
+    pub fn get(&self) -> i32 {
+        self.0.get()
+    }
+
+    /// It is one more until the result is dropped.
+    pub fn deepen(&self) -> impl Drop {
+        struct Level<'d>(&'d TriggerDepth);
+        impl Drop for Level<'_> {
+            fn drop(&mut self) {
+                self.0.0.update(|depth| depth - 1);
+            }
+        }
+        self.0.update(|depth| depth + 1);
+        Level(self)
     }
 }

@@ -24,7 +24,7 @@ pub use bind::variables::{Variable, Variables, no_such_field, unassigned_record}
 pub use bind::{Polymorphs, resolve_type};
 pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
-pub use environment::{Environment, SessionFunction};
+pub use environment::{Environment, SessionFunction, TriggerDepth};
 pub use exec::capture::{Description, Existence, Layout, capture_truncation};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Keys, Loader, Usage, Watch, can_refer, end_long_turn,

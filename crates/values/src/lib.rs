@@ -49,6 +49,7 @@ pub use function::{
     LOCAL_TIME_BOUND, RECORD_FIELD, REQUIRE_CURRENT, Rows, SET_ELEMENT, SetFunction, Volatility,
     built_in_signatures, function_kind,
 };
+pub use functions::information::Dimensions;
 pub use functions::transcendental::is_transcendental;
 pub use json::Jsonb;
 pub use like_records::LikeRecords;

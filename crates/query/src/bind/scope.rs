@@ -275,12 +275,20 @@ impl Binder<'_, '_> {
         Ok(None)
     }
 
-    /// The item that `qualifier` (`table` or `schema.table`) names.
+    /// The item that `qualifier` (`table`, `schema.table` or `database.schema.table`) names.
     pub(super) fn item(&self, qualifier: &[Text]) -> Result<&Item> {
         let (schema, name) = match qualifier {
             [name] => (None, name),
             [schema, name] => (Some(schema.as_str()), name),
-            _ => return Err(SqlError::unsupported("the database's name in a column's name")),
+            // A stored text must also serve a database of another name.
+            [_, _, _] if self.is_recording() => {
+                return Err(SqlError::unsupported("the database's name in a stored column's name"));
+            }
+            _ => {
+                let directory = self.env.access().directory();
+                baton_syntax::Name::from_parts(Some(directory.database_name()), qualifier)?;
+                return self.item(&qualifier[1..]);
+            }
         };
         self.find_item(schema, name)?.ok_or_else(|| {
             sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")

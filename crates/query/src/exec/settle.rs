@@ -222,6 +222,7 @@ impl<'a> Settler<'a> {
         };
         let parameters = if action == Cascade { &values[..] } else { &values[..width] };
         let need = if is_update { Need::Growth } else { Need::Deletion };
+        let _within = self.env.trigger_depth().deepen();
         self.on_children(&child, &link, parameters, [&change, ""], need).await?;
         // The default may be the very key that was lost.
         match action {

@@ -27,6 +27,7 @@ pub(crate) struct Frames {
     pub runner: RefCell<Weak<Runner>>,
     /// How many frames are open.
     pub(super) depth: Cell<usize>,
+    pub triggers: baton_query::TriggerDepth,
     /// Where their bodies stand, the outermost first.
     pub(super) positions: RefCell<Vec<Rc<Position>>>,
     /// The owner of the innermost `SECURITY DEFINER` routine.

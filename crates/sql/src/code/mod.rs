@@ -44,7 +44,7 @@ impl Environment {
     pub(crate) async fn run_trigger(&self, firing: Firing<'_>) -> Result<Option<Vec<Value>>> {
         let Firing { routine, relation, statement, .. } = firing;
         let (row, _in_use) = (self.row_type_of(relation).await?, self.frames.using(relation.oid));
-        let result = Type::Composite(row.oid);
+        let (result, _within) = (Type::Composite(row.oid), self.frames.triggers.deepen());
         let names = firing.trigger.transition_tables().into_iter().flatten();
         let columns = firing
             .tables

@@ -41,7 +41,9 @@ fn missing(name: &str) -> SqlError {
 fn available(name: &str, version: Option<&str>) -> Result<&'static values::Extension> {
     let Some(found) = values::Extension::named(name) else {
         let names = Vec::from_iter(values::EXTENSIONS.iter().map(|it| it.name)).join(", ");
-        let error = SqlError::unsupported(format_args!("the extension \"{name}\""));
+        // PostgreSQL may lack it too, so a migration that can do without it catches this.
+        let message = format!("the extension \"{name}\" is not supported");
+        let error = SqlError::raised(values::SqlState::FEATURE_NOT_SUPPORTED, message);
         return Err(error.with_hint(format!("These are available: {names}.")));
     };
     match version.filter(|it| *it != found.version) {

@@ -119,6 +119,8 @@ pub(crate) struct Service {
     catalog: Arc<Catalog>,
     open_databases: Mutex<Vec<Arc<OpenDatabase>>>,
     pub peers: Arc<Peers>,
+    /// As a timestamp of SQL's.
+    pub attached_at: i64,
     decoy_key: OnceLock<String>,
     clean_ups: orphans::Turns,
     /// Whether nothing that release 0.7 may have computed is left to be checked.
@@ -169,6 +171,12 @@ impl Engine {
             peers: Peers::start(life, cache, database, self),
             clean_ups: orphans::Turns::default(),
             code_checks: Default::default(),
+            attached_at: baton_values::timestamp_from_unix_micros(
+                baton_host::wall_clock()
+                    .duration_since(std::time::UNIX_EPOCH)
+                    .unwrap_or_default()
+                    .as_micros() as i64,
+            ),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }

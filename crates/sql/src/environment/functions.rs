@@ -27,6 +27,7 @@ declare_functions! {
     pg_is_in_recovery() -> Bool, Volatile;
     pg_is_wal_replay_paused() -> Bool, Volatile;
     pg_backend_pid() -> Int4, Stable;
+    pg_trigger_depth() -> Int4, Stable;
     current_query() -> Text, Volatile;
     inet_client_addr() -> Inet, Stable;
     inet_client_port() -> Int4, Stable;
@@ -156,6 +157,7 @@ impl Environment {
             "pg_is_wal_replay_paused" => {
                 Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "recovery is not in progress"))?
             }
+            "pg_trigger_depth" => self.frames.triggers.get().into(),
             "pg_backend_pid" => self.notifications.sender.get().into(),
             "current_query" => self.local.handle.activity.lock().query.as_deref().into(),
             "inet_client_addr" => self.local.handle.activity.lock().client.map(|it| it.ip()).into(),

@@ -484,6 +484,10 @@ impl Context for Environment {
 }
 
 impl baton_query::Environment for Environment {
+    fn trigger_depth(&self) -> &baton_query::TriggerDepth {
+        &self.frames.triggers
+    }
+
     fn access(&self) -> &Access {
         &self.access
     }

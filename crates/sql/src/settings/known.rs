@@ -73,6 +73,12 @@ pub(crate) const SERVER_VERSION: &str = concat!("15.0 (Baton ", env!("CARGO_PKG_
 pub(crate) static KNOWN: &[Known] = &[
     reported("application_name", "", Form::Text),
     quiet("array_nulls", "on", Form::Fixed(TRUE)),
+    quiet("autovacuum", "on", Form::ReadOnly),
+    quiet("autovacuum_analyze_scale_factor", "0.1", Form::ReadOnly),
+    quiet("autovacuum_analyze_threshold", "50", Form::ReadOnly),
+    quiet("autovacuum_naptime", "1min", Form::ReadOnly),
+    quiet("autovacuum_vacuum_scale_factor", "0.2", Form::ReadOnly),
+    quiet("autovacuum_vacuum_threshold", "50", Form::ReadOnly),
     quiet("bytea_output", "hex", Form::Fixed(&[])),
     quiet("check_function_bodies", "on", Form::Bool),
     reported("client_encoding", "UTF8", Form::Encoding),

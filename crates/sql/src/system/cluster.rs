@@ -11,6 +11,23 @@ use crate::environment::Environment;
 
 const HIDDEN: &str = "<insufficient privilege>";
 
+/// Each node writes its blocks in the background, all the time, so there is no checkpoint to count.
+pub async fn writer(env: &Environment, out: &mut Output) -> Result<()> {
+    let (mut written, mut taken) = (0, 0);
+    for (_, answer) in env.ask_all(Question::Statistics).await? {
+        let Answer::Statistics(node) = answer else { continue };
+        written += node.blocks_written;
+        taken += node.blocks_read + node.blocks_received;
+    }
+    row!(
+        out,
+        buffers_clean = written,
+        buffers_alloc = taken,
+        stats_reset = Value::Timestamp(env.service.attached_at)
+    );
+    Ok(())
+}
+
 pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
     for (member, answer) in env.ask_all(Question::Statistics).await? {
         let Answer::Statistics(node) = answer else { continue };

@@ -3,7 +3,7 @@
 //! Those that take a relation take its name as text too, so that a bare literal needs no listing
 //! while the statement is planned.
 
-use baton_catalog::Relation;
+use baton_catalog::{Events, Index, Relation, Timing};
 use baton_values::{FIRST_USER_OID, Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
@@ -12,6 +12,11 @@ use crate::environment::{Environment, declare_functions};
 
 /// The number that PostgreSQL has for its UTF8 encoding.
 const UTF8: i64 = 6;
+
+/// The bits of `pg_relation_is_updatable`.
+const UPDATE: i32 = 4;
+const INSERT: i32 = 8;
+const DELETE: i32 = 16;
 
 declare_functions! {
     to_regclass(Text) -> RegClass, Stable;
@@ -120,6 +125,10 @@ declare_functions! {
     pg_has_role(Name, Oid, Text) -> Bool, Stable;
     pg_has_role(Oid, Name, Text) -> Bool, Stable;
     pg_has_role(Oid, Oid, Text) -> Bool, Stable;
+    pg_relation_is_updatable(RegClass, Bool) -> Int4, Stable;
+    pg_column_is_updatable(RegClass, Int2, Bool) -> Bool, Stable;
+    pg_index_column_has_property(RegClass, Int4, Text) -> Bool, Stable;
+    _pg_index_position(Oid, Int2) -> Int4, Stable;
     pg_get_partkeydef(Oid) -> Text, Stable;
     pg_get_partition_constraintdef(Oid) -> Text, Stable;
 
@@ -169,7 +178,41 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     listing.completing(env, [], answer).await
 }
 
+/// Of an index's column, which counts from 1.
+fn property(index: &Index, number: i64, name: &str) -> Option<bool> {
+    let at = usize::try_from(number - 1)
+        .ok()
+        .filter(|at| *at < index.parts.len() + index.include.len())?;
+    let (is_tree, order) = (!index.is_inverted(), index.parts.get(at).map(|it| it.order));
+    Some(match &*name.to_ascii_lowercase() {
+        "asc" => !order?.descending && is_tree,
+        "desc" => order?.descending && is_tree,
+        "nulls_first" => order?.nulls_first && is_tree,
+        "nulls_last" => !order?.nulls_first && is_tree,
+        "orderable" => order.is_some() && is_tree,
+        "search_array" | "search_nulls" => order.map(|_| is_tree)?,
+        "returnable" => is_tree,
+        "distance_orderable" => false,
+        _ => return None,
+    })
+}
+
 impl Source<'_> {
+    /// A view is written only through its triggers.
+    fn possible_writes(&self, relation: Oid, counts_triggers: bool) -> i32 {
+        match self.listing.relation(relation) {
+            Some(Relation::Table(_)) => UPDATE | INSERT | DELETE,
+            Some(Relation::View(view)) if counts_triggers => {
+                let instead = view.triggers.iter().filter(|it| it.timing == Timing::InsteadOf);
+                let has = |event| instead.clone().any(|it| it.events.contains(event));
+                let bits =
+                    [(Events::UPDATE, UPDATE), (Events::INSERT, INSERT), (Events::DELETE, DELETE)];
+                bits.into_iter().filter(|it| has(it.0)).map(|it| it.1).sum()
+            }
+            _ => 0,
+        }
+    }
+
     pub(super) fn is_of_other_session(&self, schema: Oid) -> bool {
         baton_catalog::Schema::is_temporary(schema)
             && self.env.access.directory().schema(schema).is_none()
@@ -252,6 +295,27 @@ impl Source<'_> {
                 None => format!("unknown (OID={})", oid()).into(),
             },
             "row_security_active" => self.row_security_active(&args[0])?.into(),
+            "pg_relation_is_updatable" => self.possible_writes(oid(), args[1].is_true()).into(),
+            "pg_column_is_updatable" => {
+                let writes = self.possible_writes(oid(), args[2].is_true());
+                (args[1].as_int() > 0 && writes & (UPDATE | DELETE) == UPDATE | DELETE).into()
+            }
+            "pg_index_column_has_property" => listing
+                .index(oid())
+                .and_then(|(_, index)| property(index, args[1].as_int(), args[2].as_str()))
+                .into(),
+            "_pg_index_position" => {
+                let position = |(_, index): (_, &Index)| {
+                    let columns = index
+                        .parts
+                        .iter()
+                        .map(|it| it.column())
+                        .chain(index.include.iter().copied().map(Some));
+                    let numbers = columns.map(|it| it.map_or(0, |at| at as i64 + 1));
+                    numbers.zip(1i32..).find(|it| it.0 == args[1].as_int()).map(|it| it.1)
+                };
+                listing.index(oid()).and_then(position).into()
+            }
             "pg_get_partkeydef" => self.partition_key_text(oid()).into(),
             "pg_get_partition_constraintdef" => self.partition_condition_text(oid()).into(),
             "pg_get_expr" if pretty || text() == "DEFAULT" || text().starts_with("FOR VALUES ") => {

@@ -170,6 +170,7 @@ async fn rows_in_parts<'a>(
         "pg_stat_statements" => cluster::statements(env, out).await?,
         "pg_replication_slots" => publications::slots(env, out).await?,
         "pg_stat_replication" => publications::senders(env, out).await?,
+        "pg_stat_bgwriter" => cluster::writer(env, out).await?,
         "pg_stat_gssapi" => cluster::gssapi(env, out).await?,
         "pg_stat_database" => databases::usage(env, out).await?,
         "pg_stat_database_conflicts" => databases::conflicts(env, out),

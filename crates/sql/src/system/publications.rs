@@ -119,11 +119,11 @@ pub(super) async fn senders(env: &Environment, out: &mut Output) -> Result<()> {
             set!(out, state = if is_streaming { "streaming" } else { "startup" });
             set!(out, client_addr = session.client.map(|client| Value::from(client.ip())));
             set!(out, client_port = session.client.map(|client| i32::from(client.port())));
-            set!(
-                out,
-                backend_start = Value::Timestamp(session.connected),
-                flush_lsn = Value::Xid8(slot.confirmed)
-            );
+            set!(out, backend_start = Value::Timestamp(session.connected));
+            // A consumer has taken and applied all that it confirms. What it says beyond that isn't kept.
+            for column in ["write_lsn", "flush_lsn", "replay_lsn"] {
+                out.set(column, Value::Xid8(slot.confirmed));
+            }
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use baton_catalog::{
     Collation, Column, ColumnDefault, Declared, Deferral, Events, Extent, ForeignKey, Header,
     Identity, IndexKind, PG_CATALOG, Privileges, Relation, Sequence, Table, Timing,
 };
-use baton_values::{Result, Type, format_type};
+use baton_values::{Result, Type};
 
 use super::Source;
 use super::definitions::{action_name, enclosed};
@@ -17,12 +17,6 @@ pub(super) const BEYOND_READING: Privileges =
 
 pub(super) fn yes_or_no(yes: bool) -> &'static str {
     if yes { "YES" } else { "NO" }
-}
-
-/// The numbers in a type's spelling, as the 10 and 2 of `numeric(10,2)`.
-fn modifiers(spelled: &str) -> impl Iterator<Item = i32> {
-    let inside = spelled.split(['(', ')']).nth(1).unwrap_or_default();
-    inside.split(',').filter_map(|number| number.parse().ok())
 }
 
 impl Source<'_> {
@@ -174,31 +168,11 @@ impl Source<'_> {
             set!(out, collation_catalog = &self.env.database.name, collation_schema = "pg_catalog");
             set!(out, collation_name = named.name());
         }
-        let spelled = format_type(self.env, ty, typmod);
-        let (first, second) = (modifiers(&spelled).next(), modifiers(&spelled).nth(1));
-        let (precision, radix, scale) = match ty {
-            Type::Int2 | Type::Int4 | Type::Int8 => (Some(8 * i32::from(ty.length())), 2, Some(0)),
-            Type::Float4 => (Some(24), 2, None),
-            Type::Float8 => (Some(53), 2, None),
-            Type::Numeric => (first, 10, second),
-            Type::Text | Type::Varchar | Type::Bpchar => {
-                let bytes = first.map_or(1 << 30, |length| 4 * length);
-                return set!(out, character_maximum_length = first, character_octet_length = bytes);
-            }
-            Type::Bit | Type::Varbit => return set!(out, character_maximum_length = first),
-            Type::Date => return set!(out, datetime_precision = 0),
-            Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
-                set!(out, interval_type = spelled.strip_prefix("interval ").map(str::to_uppercase));
-                return set!(out, datetime_precision = first.unwrap_or(6));
-            }
-            _ => return,
-        };
-        set!(
-            out,
-            numeric_precision = precision,
-            numeric_precision_radix = radix,
-            numeric_scale = scale
-        );
+        let it = baton_values::Dimensions::of(self.env, ty, typmod);
+        set!(out, character_maximum_length = it.characters, character_octet_length = it.octets);
+        set!(out, numeric_precision = it.precision, numeric_precision_radix = it.radix);
+        set!(out, numeric_scale = it.scale, datetime_precision = it.second_digits);
+        set!(out, interval_type = it.interval_type);
     }
 
     fn describe_default(&self, relation: &Relation, column: &Column, out: &mut Output) {

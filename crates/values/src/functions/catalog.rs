@@ -128,6 +128,7 @@ fn register_privileges(r: &mut Registry) {
 
 pub fn register(r: &mut Registry) {
     register_privileges(r);
+    super::information::register(r);
     r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
     register_partitions(r);
     add_rows(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {

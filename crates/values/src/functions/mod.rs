@@ -11,6 +11,7 @@ mod datetime;
 mod events;
 mod generic;
 mod hash;
+pub mod information;
 mod json_access;
 mod json_build;
 mod json_edit;

@@ -257,7 +257,7 @@ impl Registry {
         result: Type,
         body: impl Fn(&Call<'_>) -> Result<T> + Send + Sync + 'static,
     ) -> &mut Definition<ScalarBody> {
-        let is_function = name.starts_with(|c: char| c.is_ascii_alphabetic());
+        let is_function = name.starts_with(|c: char| c.is_ascii_alphabetic() || c == '_');
         let table = if is_function { &mut self.scalars } else { &mut self.operators };
         table.add(name, params, result, Box::new(move |call| body(call).map(Into::into)))
     }
