@@ -6,6 +6,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 ## Measurements
 
+- [First pages, and joins by range](first-pages.md)
 - [Ten month-end reports](month-end-reports.md)
 - [The baseline](baseline.md)
 - [60,000 a second on sixteen machines](sixteen-machines.md)

@@ -255,7 +255,7 @@ impl Binder<'_, '_> {
         }
         if !order.is_empty() {
             let key = |&(at, order)| Ok(SortKey { expr: self.in_order(expr(at))?, order });
-            node = node.then(Operator::Sort(order.iter().map(key).collect::<Result<_>>()?));
+            node = node.then(Operator::Sort(order.iter().map(key).collect::<Result<_>>()?, 0));
         }
         if let Some(Distinct::On(keys)) = distinct {
             node = node.then(Operator::Distinct {
@@ -296,7 +296,12 @@ impl Binder<'_, '_> {
                 "row count cannot be null in FETCH FIRST ... WITH TIES clause"
             ));
         }
-        Ok(Some(Limit { count, offset, ties: order.filter(|_| tail.with_ties).collect() }))
+        Ok(Some(Limit {
+            skips_none: false,
+            count,
+            offset,
+            ties: order.filter(|_| tail.with_ties).collect(),
+        }))
     }
 
     /// An expression that is the same for all of this query's rows.

@@ -37,7 +37,7 @@ impl EarlyReads {
                     | Join(_)
                     | Aggregate { .. }
                     | Window(_)
-                    | Sort(_)
+                    | Sort(..)
                     | Distinct { .. }
                     | Limit(_)
                     | Derived(_)

@@ -275,7 +275,10 @@ impl<'a> Cx<'a> {
                 self.aggregate(&inputs[0], keys, calls, *sorted).boxed_local()
             }
             Operator::Window(window) => self.window(&inputs[0], window).boxed_local(),
-            Operator::Sort(keys) => self.sort(&inputs[0], keys, wanted).boxed_local(),
+            Operator::Sort(keys, 0) => self.sort(&inputs[0], keys, wanted).boxed_local(),
+            Operator::Sort(keys, presorted) => {
+                self.sort_in_batches(&inputs[0], keys, *presorted).boxed_local()
+            }
             Operator::Distinct { keys, sorted: true } => {
                 self.distinct_sorted(&inputs[0], keys).boxed_local()
             }

@@ -124,7 +124,7 @@ impl<'a> Cx<'a> {
             if !rows.next().await? {
                 return Ok(());
             }
-            if position >= offset {
+            if position >= offset || limit.skips_none {
                 self.emit().await?;
             }
         }

@@ -13,6 +13,8 @@ use crate::plan::{Node, Slot, SortKey, has_null, make_set, sort_set};
 
 /// With a `LIMIT` of up to this many rows, only the best so far are kept.
 const FEW_ROWS: usize = 1 << 16;
+/// A batch has at least this many rows, however often the presorted keys change.
+const LEAST_BATCH: usize = 32;
 const SET_RUN_BYTES: usize = 1 << 20;
 
 /// A row's sort keys, followed by whatever goes with them.
@@ -79,6 +81,35 @@ impl<'a> Cx<'a> {
             key.clear();
             self.eval_all(keys.iter().map(|key| &key.expr), &mut key).await?;
             self.sort_row(&mut sorter, &key, (&[], &slots)).await?;
+        }
+        self.emit_sorted(sorter, &slots).await
+    }
+
+    /// For an input that comes in the order of the first keys. A batch ends only where those change.
+    pub(super) async fn sort_in_batches(
+        self,
+        input: &'a Node,
+        keys: &'a [SortKey],
+        presorted: usize,
+    ) -> Result<()> {
+        let (slots, orders) = (input.row_slots(), Vec::from_iter(keys.iter().map(|key| key.order)));
+        let (mut rows, mut sorter, mut count) = (self.open(input), Sorter::new(&orders), 0);
+        let (mut key, mut last, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+        while rows.next().await? {
+            key.clear();
+            self.eval_all(keys.iter().map(|key| &key.expr), &mut key).await?;
+            if count >= LEAST_BATCH && compare(&orders[..presorted], &last, &key).is_ne() {
+                // The input goes on from this row, and may read its slots again.
+                waiting.clear();
+                self.save(&slots, &mut waiting);
+                self.emit_sorted(std::mem::replace(&mut sorter, Sorter::new(&orders)), &slots)
+                    .await?;
+                self.move_in(&slots, &mut waiting);
+                count = 0;
+            }
+            self.sort_row(&mut sorter, &key, (&[], &slots)).await?;
+            count += 1;
+            std::mem::swap(&mut key, &mut last);
         }
         self.emit_sorted(sorter, &slots).await
     }

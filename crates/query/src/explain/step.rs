@@ -112,8 +112,10 @@ impl Step {
             Operator::Window(window) => Self::new("WindowAgg")
                 .noting("Partition Key", Detail::List(names.each(&window.partition)))
                 .noting("Sort Key", Detail::List(names.sort_keys(&window.order))),
-            Operator::Sort(keys) => {
-                Self::new("Sort").noting("Sort Key", Detail::List(names.sort_keys(keys)))
+            Operator::Sort(keys, presorted) => {
+                Self::new(if *presorted > 0 { "Incremental Sort" } else { "Sort" })
+                    .noting("Sort Key", Detail::List(names.sort_keys(keys)))
+                    .noting("Presorted Key", Detail::List(names.sort_keys(&keys[..*presorted])))
             }
             Operator::Distinct { .. } => Self::new("Unique"),
             Operator::Limit(_) => Self::new("Limit"),

@@ -62,7 +62,8 @@ pub enum Operator {
         sorted: bool,
     },
     Window(Window),
-    Sort(Vec<SortKey>),
+    /// The input comes in the order of so many of the keys.
+    Sort(Vec<SortKey>, usize),
     /// The first row for each value of the keys. If `sorted`, equal keys arrive together.
     Distinct {
         keys: Vec<Expr>,
@@ -294,7 +295,7 @@ impl Operator {
     /// Whether it gives a row exactly if its input does.
     pub fn leaves_a_row(&self) -> bool {
         match self {
-            Operator::Sort(_) | Operator::Distinct { .. } | Operator::Extend(_) => true,
+            Operator::Sort(..) | Operator::Distinct { .. } | Operator::Extend(_) => true,
             Operator::Aggregate { keys, calls, .. } => !keys.is_empty() && calls.is_empty(),
             Operator::Limit(limit) => {
                 let count = limit.count.as_ref().map_or(Some(&Value::Null), Expr::as_constant);
@@ -342,7 +343,7 @@ impl Operator {
             | Operator::AutoIndex(_)
             | Operator::Race(_)
             | Operator::Join(_)
-            | Operator::Sort(_)
+            | Operator::Sort(..)
             | Operator::Distinct { .. }
             | Operator::Limit(_)
             | Operator::Materialize(_)
@@ -381,9 +382,9 @@ impl Operator {
                 calls.iter_mut().flat_map(|(_, call)| call.exprs()).for_each(visit);
             }
             Operator::Window(window) => window.exprs().for_each(visit),
-            Operator::Sort(keys) => keys.iter_mut().for_each(|key| visit(&mut key.expr)),
+            Operator::Sort(keys, _) => keys.iter_mut().for_each(|key| visit(&mut key.expr)),
             Operator::Limit(limit) => {
-                let Limit { count, offset, ties } = &mut **limit;
+                let Limit { count, offset, ties, .. } = &mut **limit;
                 count.iter_mut().chain(offset).chain(ties).for_each(visit);
             }
             Operator::With { ctes, .. } => {

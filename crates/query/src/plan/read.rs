@@ -271,6 +271,8 @@ pub struct Limit {
     pub offset: Option<Expr>,
     /// `WITH TIES`: rows that equal the last one in these come too.
     pub ties: Vec<Expr>,
+    /// It also gives the rows that the offset counts.
+    pub skips_none: bool,
 }
 
 /// An item of `FROM` that PostgreSQL keeps apart from the query around it: a function, or a

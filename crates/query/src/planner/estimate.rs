@@ -14,7 +14,7 @@ const OTHER_ROWS: f64 = 100.0;
 /// Those that a catalog table has for one relation.
 const CATALOG_KEY_ROWS: f64 = 2.0;
 /// What sorting costs for each row.
-const SORT_COST: f64 = 3.0;
+pub(super) const SORT_COST: f64 = 3.0;
 /// The share of its rows that a query with a LIMIT is taken to read.
 const LIMITED_SHARE: f64 = 0.08;
 
@@ -142,7 +142,7 @@ fn of_other(known: &Known, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> E
         let input = estimate(known, &node.inputs[at], passed, &inner_goal);
         sum = Estimate { rows: sum.rows + input.rows, cost: sum.cost + input.cost, ..input };
     }
-    sum.is_ordered &= !inner_goal.order.is_empty() && !matches!(node.operator, Operator::Sort(_));
+    sum.is_ordered &= !inner_goal.order.is_empty() && !matches!(node.operator, Operator::Sort(..));
     after(&node.operator, sum).filtered(kept.len())
 }
 
@@ -197,7 +197,7 @@ pub(super) fn complete_estimates(node: &mut Node) -> Estimate {
             Estimate::new(inputs[0].rows, sum.cost)
         }
         Operator::Join(_) => Estimate::new(inputs[0].rows.max(inputs[1].rows), sum.cost),
-        Operator::Sort(_) => Estimate { cost: sum.cost + sum.rows * SORT_COST, ..sum },
+        Operator::Sort(..) => Estimate { cost: sum.cost + sum.rows * SORT_COST, ..sum },
         Operator::Limit(limit)
             if let Some(baton_values::Value::Int(count)) =
                 limit.count.as_ref().and_then(Expr::as_constant) =>

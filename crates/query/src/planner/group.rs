@@ -53,10 +53,14 @@ pub(super) fn extremes(
             let goal = Goal { order: keys.clone(), is_limited: true, is_optional: false };
             estimate::estimate(known, input, Vec::new(), &goal).is_ordered
         })?;
-        let first =
-            Limit { count: Some(Expr::constant(1, Type::Int8)), offset: None, ties: Vec::new() };
+        let first = Limit {
+            skips_none: false,
+            count: Some(Expr::constant(1, Type::Int8)),
+            offset: None,
+            ties: Vec::new(),
+        };
         let present = input.clone().filter(vec![value.clone().into_not_null_test()]);
-        inputs.push(present.then(Operator::Sort(keys)).then(Operator::Limit(Box::new(first))));
+        inputs.push(present.then(Operator::Sort(keys, 0)).then(Operator::Limit(Box::new(first))));
     }
     let slot = column?.as_slot().filter(|slot| input.defines(*slot))?;
     (!inputs[0].is_volatile()).then(|| Node::concatenate(inputs, vec![slot]))

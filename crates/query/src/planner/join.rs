@@ -21,6 +21,9 @@ const MIN_ADAPTIVE_ROWS: f64 = 500.0;
 const FEW_ROWS: f64 = 10.0;
 /// What hashing or sorting costs for each row of either side.
 const HASH_COST: f64 = 5.0;
+/// A range between two of an outer row's values is taken to be narrow, so that its index is used. The order
+/// of the inputs goes by a range that is this much wider, which is PostgreSQL's guess.
+const RANGE_DOUBT: f64 = 5.0;
 /// An adaptive join can't spill, so it is not counted on to hash more values than this.
 const MAX_ADAPTIVE_VALUES: f64 = 1e6;
 
@@ -80,7 +83,10 @@ impl Input {
             .iter()
             .any(|link| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _)));
         let is_measured = outer.is_measured && (probe.is_measured || probe.rows <= 1.0);
-        let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * probe.cost);
+        let is_by_range = !has_key && probe.is_measured && probe.cost < self.alone.cost;
+        let each =
+            probe.cost * if is_by_range && outer.rows > FEW_ROWS { RANGE_DOUBT } else { 1.0 };
+        let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * each);
         let (looped, hashed) =
             (Estimate { rows, cost, is_measured, ..outer }, self.hashed(outer, probe, has_key));
         let is_wide = has_key

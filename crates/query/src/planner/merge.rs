@@ -213,7 +213,7 @@ impl Merger {
             Operator::Filter(_)
             | Operator::Join(_)
             | Operator::AutoIndex(_)
-            | Operator::Sort(_)
+            | Operator::Sort(..)
             | Operator::Window(_)
             | Operator::Distinct { .. }
             | Operator::Limit(_)

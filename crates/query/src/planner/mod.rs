@@ -24,6 +24,7 @@ mod lateral;
 mod lazy;
 mod matched;
 mod merge;
+mod page;
 mod path;
 mod prune;
 mod push;
@@ -177,6 +178,7 @@ impl Planner<'_> {
             }
             Operator::Scan(_) => return self.plan_scan(node, conditions, goal),
             Operator::Join(_) => return self.plan_join(node, conditions, goal),
+            Operator::Limit(limit) => page::limit_branches(self.known, limit, &mut node.inputs[0]),
             Operator::Lock(_) => {
                 let narrowing = conditions.extract_if(.., |it| push::narrows_lock(it)).collect();
                 node.inputs[0] = node.inputs[0].take().filter(narrowing);
@@ -193,10 +195,17 @@ impl Planner<'_> {
             _ => {}
         }
         let (passed, kept) = push::through(&node, conditions);
-        let (inner_goal, meets_goal) = match &node.operator {
+        let (mut inner_goal, meets_goal) = match &node.operator {
             Operator::Aggregate { keys, .. } => group::grouped_order(&node, keys, goal),
             _ => (push::goal_below(&node, goal, kept.is_empty()), true),
         };
+        let mut presorted = 0;
+        if let Operator::Sort(keys, _) = &node.operator
+            && inner_goal.is_limited
+        {
+            presorted = page::presorted(self.known, &node.inputs[0], &passed[0], keys);
+            inner_goal.order.truncate(if presorted > 0 { presorted } else { keys.len() });
+        }
         let (main, mut is_ordered) = (node.main_input(), false);
         for (at, passed) in passed.into_iter().enumerate() {
             let goal = if Some(at) == main { &inner_goal } else { &Goal::default() };
@@ -205,7 +214,10 @@ impl Planner<'_> {
             node.inputs[at] = input.node;
         }
         match &mut node.operator {
-            Operator::Sort(_) if is_ordered => {
+            Operator::Sort(_, own) if is_ordered && presorted > 0 => {
+                (*own, is_ordered) = (presorted, false)
+            }
+            Operator::Sort(..) if is_ordered => {
                 (node, is_ordered) = (node.inputs.swap_remove(0), false)
             }
             Operator::Aggregate { sorted, .. } => {

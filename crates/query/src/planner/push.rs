@@ -64,7 +64,7 @@ fn below(node: &Node, expr: &Expr) -> Option<Expr> {
             let key = |slot| value_of(keys, slot).filter(|key| key.as_slot() != Some(slot));
             return in_terms_of(expr, key).filter(|_| !keys.is_empty() && !reads_call);
         }
-        Operator::Sort(_) | Operator::With { .. } => true,
+        Operator::Sort(..) | Operator::With { .. } => true,
         Operator::Expand { .. } => {
             !expr.reads(|slot| node.defines(slot) && !node.inputs[0].defines(slot))
         }
@@ -106,7 +106,7 @@ fn in_terms_of<'e>(expr: &Expr, definition: impl Fn(Slot) -> Option<&'e Expr>) -
 pub(super) fn goal_below(node: &Node, goal: &Goal, is_unfiltered: bool) -> Goal {
     let (is_limited, is_optional) = (goal.is_limited && is_unfiltered, false);
     match &node.operator {
-        Operator::Sort(keys) => Goal { order: keys.clone(), is_limited, is_optional },
+        Operator::Sort(keys, _) => Goal { order: keys.clone(), is_limited, is_optional },
         Operator::Limit(limit) => Goal { is_limited: limit.count.is_some(), ..Goal::default() },
         Operator::Lock(_) | Operator::Distinct { sorted: true, .. } => {
             Goal { is_limited, ..Goal::default() }

@@ -39,7 +39,7 @@ fn rebuild(node: &Node, is_optional: bool) -> Node {
         | Operator::Filter(_)
         | Operator::Extend(_) => redo(false),
         Operator::Join(join) => redo(join.kind != JoinKind::Inner),
-        Operator::Sort(_)
+        Operator::Sort(..)
         | Operator::Expand { .. }
         | Operator::Lock(_)
         | Operator::Materialize(_) => rebuild(&node.inputs[0], is_optional),

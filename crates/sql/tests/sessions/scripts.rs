@@ -182,6 +182,7 @@ scripts!(
     privileges,
     query_evaluation,
     query_expressions,
+    query_first_pages,
     query_foreign_keys,
     query_grouping,
     query_index_scans,

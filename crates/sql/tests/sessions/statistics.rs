@@ -217,3 +217,31 @@ fn explain_shows_what_the_planner_expects_and_whether_it_guesses() {
         assert!(!plan.contains("cost=") && !plan.contains('#'), "{plan}");
     });
 }
+
+#[test]
+fn a_first_page_reads_only_the_start_of_its_indexes() {
+    with_session(async |session| {
+        let indexed = "CREATE TABLE refund AS SELECT id, account FROM entry; CREATE INDEX by_payer ON refund (account)";
+        session.run(&format!("{LEDGER}; {indexed}; ANALYZE")).await;
+        let both = "(SELECT id, account FROM entry UNION ALL SELECT -id, account FROM refund) s";
+        for (statement, most) in [
+            ("SELECT id FROM entry ORDER BY account DESC, amount, id LIMIT 25".into(), 41),
+            (
+                "SELECT id FROM entry ORDER BY account, amount LIMIT 1 FOR UPDATE SKIP LOCKED"
+                    .into(),
+                41,
+            ),
+            (format!("SELECT * FROM {both} ORDER BY account LIMIT 5 OFFSET 5"), 20),
+            (format!("SELECT * FROM {both} WHERE account > 7 ORDER BY account, id LIMIT 5"), 41),
+        ] {
+            let plan =
+                session.ask(&format!("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) {statement}")).await;
+            let counts =
+                plan.split(" rows=").skip(1).map(|it| it.split(' ').next()?.parse::<u32>().ok());
+            assert_eq!(counts.max(), Some(Some(most)), "{plan}");
+        }
+        // Nearly all rows agree in the first key.
+        let skewed = "SELECT id FROM entry ORDER BY state DESC, amount LIMIT 5";
+        assert_eq!(plan(session, skewed).await, "Sort, Seq Scan");
+    });
+}
