@@ -612,3 +612,9 @@ Since [guests take no advisory locks](bugs/second-run-meets-its-own-lock.md), `u
 `mending::lose_a_receipt` took the first block with a reply in it. After a change to the stamps and the tree, that was a receipt of the first life, whose own IDs are rightly called aborted without it. It now takes one of the second life, as it meant to. Its checks are the same. This is by the change's author.
 
 `nor_does_it_among_pipelines_that_lock_their_rows` has lost its mark, since [the convoy is fixed](bugs/convoy-outlasts-its-hold.md).
+
+## The disk that never filled
+
+`--workload archived --full-disks` was once stuck filling the disks, and seed 26 did so again at 72babbe9, alone among 60. The ballast also keeps the room that the staging file will grow into, and is resized only by a reservation. That run had made none for long, so its first on the full disk rightly cut the ballast by 5.5 MiB. The inserts then went on at 75 ms each, and had used 2.3 MiB when the time ran out.
+
+So the disk was not full, as with [the spare segments](#the-two-that-were-loosened-just-before-080). The test now takes that room away too, whenever the journal, the ballast and the staging file together shrink by more than one piece of the ballast. Its limits and seeds are the same. This has had no second reader.

@@ -18,6 +18,8 @@ const WAYS_OUT: [&str; 3] =
     ["DELETE FROM deleted", "TRUNCATE truncated", "DROP TABLE IF EXISTS dropped"];
 const GROW: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 20)";
 const LONGEST_INSERT: Duration = Duration::from_secs(5);
+/// One piece of the ballast, which is what a write that can't be refused is given.
+const MUCH: u64 = 512 << 10;
 
 pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     let rows = cluster.scenario.block_size / 2;
@@ -34,7 +36,7 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     for way_out in WAYS_OUT {
         let node = below(cluster.scenario.nodes);
         leave_room(Some(0));
-        let mut had = segments(cluster);
+        let mut had = holdings(cluster);
         step("filling the disks", fill(cluster, node, &mut had)).await??;
         for _ in 0..5 {
             cluster.pace.rush(40).await;
@@ -57,13 +59,14 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
 }
 
 /// A server that lacks room deletes its journal's spare segments, which may free thousands of blocks.
+/// So may its next reservation, if the ballast still has the room that the staging file has since taken.
 /// Whatever has filled its disk takes that room too, so only the database's own free blocks are left to fill.
-async fn fill(cluster: &Rc<Cluster>, node: usize, had: &mut Vec<usize>) -> Verdict {
+async fn fill(cluster: &Rc<Cluster>, node: usize, had: &mut Vec<Holding>) -> Verdict {
     loop {
-        let before = std::mem::replace(had, segments(cluster));
+        let before = std::mem::replace(had, holdings(cluster));
         for (at, machine) in cluster.storage_machines().into_iter().enumerate() {
-            if had[at] < before[at] {
-                tracing::info!("the room of a spare segment is taken too");
+            if had[at].segments < before[at].segments || had[at].bytes + MUCH < before[at].bytes {
+                tracing::info!("the room that a server has freed is taken too");
                 machine.disk().set_room(Some(0));
             }
         }
@@ -75,12 +78,21 @@ async fn fill(cluster: &Rc<Cluster>, node: usize, had: &mut Vec<usize>) -> Verdi
     }
 }
 
-/// How many files each server's journal has.
-fn segments(cluster: &Cluster) -> Vec<usize> {
-    let count = |it: Machine| {
-        it.disk().files().iter().filter(|(path, _)| path.starts_with("/data/journal")).count()
+/// What a server has in its journal, its ballast and its staging file.
+struct Holding {
+    segments: usize,
+    bytes: u64,
+}
+
+fn holdings(cluster: &Cluster) -> Vec<Holding> {
+    let of = |server: Machine| {
+        let files = server.disk().files();
+        let sizes = |start| files.iter().filter(move |it| it.0.starts_with(start)).map(|it| it.1);
+        let bytes =
+            ["/data/journal", "/data/ballast", "/data/staging"].into_iter().flat_map(sizes).sum();
+        Holding { segments: sizes("/data/journal").count(), bytes }
     };
-    cluster.storage_machines().into_iter().map(count).collect()
+    cluster.storage_machines().into_iter().map(of).collect()
 }
 
 /// The values that a statement returns on a new connection, or none if it is refused for lack of room.
