@@ -114,7 +114,7 @@ impl<'o> Decoder<'o> {
         if self.options.layout == Layout::Binary {
             return self.binary_record(last);
         }
-        let counted = if self.line_end == Some(b"\n") { b'\n' } else { b'\r' };
+        let counted = self.counted_break();
         let Some(line) = (!self.ended).then(|| self.next_line(last)).transpose()?.flatten() else {
             return Ok(false);
         };
@@ -143,6 +143,11 @@ impl<'o> Decoder<'o> {
             _ => self.split_text(line)?,
         }
         Ok(true)
+    }
+
+    /// The byte that counts as a line within quotes.
+    fn counted_break(&self) -> u8 {
+        if self.line_end == Some(b"\n") { b'\n' } else { b'\r' }
     }
 
     /// A byte whose meaning depends on the next one waits until that has arrived.
@@ -186,6 +191,10 @@ impl<'o> Decoder<'o> {
                 }
             };
             if *self.line_end.get_or_insert(ending) != ending {
+                if layout == Layout::Csv {
+                    self.line +=
+                        memchr::memchr_iter(self.counted_break(), &rest[..at]).count() as u64;
+                }
                 return Err(malformed(
                     "a line ends differently from the first, or holds a bare line break",
                 ));
