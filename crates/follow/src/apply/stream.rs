@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use baton_pgoutput::{Frame, Lsn, Message, Time};
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::sync::mpsc::Sender;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -19,6 +20,9 @@ use crate::{Failure, Follower, Result, source};
 
 /// A batch is cut this often if the target is ready for one. Otherwise it grows.
 const TICK: Duration = Duration::from_millis(20);
+/// PostgreSQL sends each message by itself. That takes most of its time, unless we stop reading for long enough
+/// that its kernel collects them (journal/following.md).
+const REST: Duration = Duration::from_millis(20);
 /// How often the source hears from us, and a position is stored that no change has led to.
 const REPORT: Duration = Duration::from_secs(1);
 /// The source is asked to answer each report, but may be going through a long transaction that isn't ours.
@@ -29,6 +33,8 @@ const RELEASE: Duration = Duration::from_secs(3);
 pub struct Stream {
     connection: Connection,
     cutter: Cutter,
+    /// Set once all has been read that had come.
+    rests_until: Option<Instant>,
 }
 
 impl Stream {
@@ -67,7 +73,7 @@ impl Stream {
         let confirmed = source::require_no_gap(&mut source, progress, last_copy).await?;
         let mut cutter = Cutter::new(types, copied, position, limit);
         cutter.replay = Replay::new(confirmed, position, progress.last_commit(&mut target).await?);
-        started.map(|()| Self { connection, cutter })
+        started.map(|()| Self { connection, cutter, rests_until: None })
     }
 
     /// Ends once it has handed on everything before the limit.
@@ -108,7 +114,7 @@ impl Stream {
                     room.send(self.cutter.full.pop_front().expect("there is one"));
                     heard = Instant::now();
                 }
-                message = self.connection.receive(), if is_reading => {
+                message = self.receive(), if is_reading => {
                     heard = Instant::now();
                     self.take(message?, standing)?;
                     while self.cutter.full.is_empty() && !self.cutter.is_at_limit() && let Some(message) = self.connection.at_hand() {
@@ -119,6 +125,20 @@ impl Stream {
                 }
             }
         }
+    }
+
+    /// Nothing is lost if this is dropped.
+    async fn receive(&mut self) -> Result<(u8, Bytes)> {
+        if self.rests_until.is_none() && !self.connection.is_baton {
+            match self.connection.receive().now_or_never() {
+                Some(message) => return message,
+                None => self.rests_until = Some(Instant::now() + REST),
+            }
+        }
+        if let Some(end) = self.rests_until {
+            tokio::time::sleep_until(end).await;
+        }
+        self.connection.receive().await.inspect(|_| self.rests_until = None)
     }
 
     fn report(&mut self, stored: Lsn, wants_reply: bool) {

@@ -40,6 +40,12 @@ impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
+        // Sessions that apply one stream write neighbouring rows at once, though they never wait for each other's.
+        if env.access.is_replica()
+            && let Some(oldest) = env.service.life.view().lives().next()
+        {
+            return self.settle_on(oldest);
+        }
         if is_between_transactions && self.follow_tenant(env, was_stepwise) {
             return;
         }
