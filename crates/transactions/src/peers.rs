@@ -76,8 +76,9 @@ pub enum Answer {
     Done,
     /// From level 3.
     PostWithRemark(Applied, Remark),
-    /// From level 3.
+    /// From level 3, as is the next.
     Rows(Vec<bytes::Bytes>),
+    Harvest(crate::feed::Harvest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -110,6 +111,8 @@ pub enum Message {
     Sealed,
     /// Answer with these rows, for a round of the change feed. From level 3.
     PastRows(u64, Vec<crate::feed::PastRow>),
+    /// The same for your notes.
+    Reap(u64, crate::feed::Reaping),
     /// From level 3, as is the next.
     Survey(Survey),
     Territories(Territories),
@@ -252,6 +255,13 @@ impl NodeState {
                 let node = self.clone();
                 self.life.spawn(async move {
                     let answer = node.read_past_rows(wanted).await.map(Answer::Rows);
+                    node.tell(from, &Message::Answer(id, answer));
+                });
+            }
+            Ok(Message::Reap(id, reaping)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    let answer = node.reap(reaping).await.map(Answer::Harvest);
                     node.tell(from, &Message::Answer(id, answer));
                 });
             }

@@ -18,6 +18,7 @@
 //! - `note`: how a transaction collects its records, and how they are stored.
 //! - `store`: the feed's tree, with its head and the stream.
 //! - `round`: sealing.
+//! - `harvest`: how a round collects its notes.
 //! - `sums`: how a round finds the rows of additions.
 //! - `slots`: making, holding, advancing and losing slots.
 //! - `cursor`: reading the stream.
@@ -25,6 +26,7 @@
 
 mod cursor;
 mod duties;
+mod harvest;
 mod note;
 mod round;
 mod slots;
@@ -33,6 +35,7 @@ mod sums;
 
 pub use cursor::{Cursor, Item};
 pub(crate) use duties::Duties;
+pub(crate) use harvest::{Harvest, Reaping};
 pub(crate) use note::{Draft, Extent};
 pub use slots::{Claim, Loss, Refusal, Slot, Stage};
 pub use store::{Feed, Stamp};

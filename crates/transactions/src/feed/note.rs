@@ -50,7 +50,7 @@ pub(crate) struct Extent {
     length: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Cover {
     pub database: u32,
     /// In microseconds of Unix time.
@@ -87,6 +87,7 @@ pub(super) struct Parts {
 }
 
 /// A note that has committed.
+#[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Note {
     pub tree: Tree,
     pub xid: Xid,

@@ -1,11 +1,8 @@
 //! A round, which is one ordinary transaction under the lock of the feed's head. Any node may make one.
 
-use std::collections::BTreeMap;
-
 use baton_host::{planted, rare};
-use baton_model::Timestamp;
-use baton_tree::Tree;
 
+use super::harvest::Harvest;
 use super::note::{self, Mark, Note, Part};
 use super::store::{COMMIT_BYTES, Feed, Stamp};
 use super::sums::Runs;
@@ -15,33 +12,6 @@ use crate::{Database, Error, Isolation, Need, Result};
 
 /// Consumers take lower numbers for PostgreSQL's special IDs.
 const FIRST_NUMBER: u32 = 3;
-
-/// The notes of a round, by the times of their commits.
-struct Harvest {
-    notes: BTreeMap<Timestamp, Note>,
-    bytes: usize,
-    most_bytes: usize,
-    /// Those that committed later are left to the next round.
-    until: Timestamp,
-}
-
-impl Harvest {
-    fn add(&mut self, note: Note) -> Result<()> {
-        let size = |note: &Note| 2 * size_of::<Note>() + note.end.len();
-        self.bytes += size(&note);
-        // Only commits whose times have been forgotten share one.
-        if self.notes.insert(note.committed, note).is_some() {
-            return Err(Error::SnapshotTooOld);
-        }
-        while self.bytes > self.most_bytes
-            && self.notes.len() > 1
-            && let Some((last, note)) = self.notes.pop_last()
-        {
-            (self.bytes, self.until) = (self.bytes - size(&note), Timestamp(last.0 - 1));
-        }
-        Ok(())
-    }
-}
 
 impl Feed {
     /// Whether the database may have gone on from an earlier point since the last round.
@@ -54,8 +24,7 @@ impl Feed {
     /// Says whether the stream has come up to the snapshot.
     async fn seal(&mut self, dead: impl Fn(baton_model::LifeId) -> bool) -> Result<bool> {
         let (now, trees) = (self.statement.snapshot().await?, self.trees_of_notes().await?);
-        let most_bytes = self.transaction().node().config.round_bytes;
-        let mut harvest = Harvest { notes: BTreeMap::new(), bytes: 0, most_bytes, until: now };
+        let mut harvest = Harvest::empty(now);
         let identity = self.transaction().node().life.database();
         let is_restored = self.may_have_gone_back() && identity != self.head.identity;
         if is_restored {
@@ -70,11 +39,7 @@ impl Feed {
             if self.transaction().node().horizon.get() > self.head.sealed {
                 rare!("feed: the horizon has passed the last round");
             }
-            let found = trees.iter().map(|&(_, tree)| self.first_leaf(tree));
-            futures::future::try_join_all(found).await?;
-            for &(_, tree) in &trees {
-                self.gather(tree, &mut harvest).await?;
-            }
+            harvest = self.transaction().node().harvest(&trees, (self.head.sealed, now)).await?;
         }
         let mut notes = Vec::from_iter(harvest.notes.into_values());
         if planted!("feed-sealed-in-order-of-ids") {
@@ -92,36 +57,6 @@ impl Feed {
         self.head.last_life =
             self.head.last_life.max(self.transaction().node().life.view().last_life);
         self.save().await.map(|()| harvest.until == now)
-    }
-
-    /// Each life has its own, so all are asked for at once.
-    async fn first_leaf(&self, tree: Tree) -> Result<()> {
-        Ok(self.transaction().node().forest().read(tree, &[]).await.map(drop)?)
-    }
-
-    async fn gather(&self, tree: Tree, harvest: &mut Harvest) -> Result<()> {
-        let mut covers = note::covers(&self.statement, tree, harvest.until);
-        while let Some(entry) = covers.next().await? {
-            let committed = entry.committed.ok_or_else(note::malformed)?;
-            if note::floor_of(&entry)? >= harvest.until {
-                break;
-            } else if committed > self.head.sealed && committed <= harvest.until {
-                harvest.add(Note::of(tree, &entry)?)?;
-            }
-            self.transaction().connection().pace().await?;
-        }
-        self.require_exact_times(tree, harvest.until).await
-    }
-
-    /// A commit whose time has been forgotten shows a later one. By rule 21 of the architecture, a reader as of
-    /// the last round is refused if any of these notes could be such a one.
-    async fn require_exact_times(&self, tree: Tree, until: Timestamp) -> Result<()> {
-        let database = self.transaction().connection().database();
-        let earlier = database.connect().begin(Isolation::RepeatableRead);
-        earlier.read_as_of(self.head.sealed);
-        let mut covers = note::covers(&earlier.statement(), tree, until);
-        while covers.next().await?.is_some() {}
-        Ok(())
     }
 
     /// Returns how many of the notes it has appended.

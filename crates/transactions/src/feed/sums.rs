@@ -131,15 +131,10 @@ impl NodeState {
         life: LifeId,
         wanted: Vec<PastRow>,
     ) -> Result<Vec<Bytes>> {
-        if life != self.id {
-            let number = self.unique_number();
-            let question = Message::PastRows(number, wanted.clone());
-            match self.call(life, number, &question).await? {
-                Some(Answer::Rows(rows)) if rows.len() == wanted.len() => return Ok(rows),
-                _ => rare!("feed: a round reads a dead adder's rows itself"),
-            }
+        match self.ask_other(life, |number| Message::PastRows(number, wanted.clone())).await? {
+            Some(Answer::Rows(rows)) if rows.len() == wanted.len() => Ok(rows),
+            _ => self.read_past_rows(wanted).await,
         }
-        self.read_past_rows(wanted).await
     }
 
     /// Their times must be past what is sealed, so that rule 1 has kept them.
