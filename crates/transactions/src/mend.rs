@@ -41,10 +41,11 @@ impl Database {
         Ok(mended)
     }
 
-    /// Receipts and notifications are passing state, and can be given up. No other tree's entries can.
+    /// Receipts, notifications and the feed's stream are passing state, and can be given up. No other tree's entries can.
     async fn overwrite(&self, lost: Lost) -> Result<Vec<BlockId>> {
         self.0.drop_lost_notifications(&lost).await?;
         self.0.drop_lost_receipts(&lost).await?;
+        self.0.drop_lost_stream(&lost).await?;
         self.0.audit_trees().await?;
         Ok(self.forest().reclaim(lost).await?)
     }

@@ -169,6 +169,13 @@ impl Feed {
         Ok(())
     }
 
+    pub(super) async fn lose_unread(&self) -> Result<()> {
+        for slot in self.slots().await? {
+            self.lose(&slot.name, Loss::Gap, |it| it.confirmed < self.end()).await?;
+        }
+        Ok(())
+    }
+
     /// Call it just before the leap.
     pub(super) async fn tell_slots_of_leap(&self) -> Result<()> {
         for Slot { name, .. } in self.slots().await? {

@@ -14,7 +14,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use baton_model::{LifeId, Timestamp};
-use baton_tree::Tree;
+use baton_tree::{Lost, Tree};
 use bytes::{Buf, BufMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -148,10 +148,27 @@ impl Transaction {
 
     /// The feed as of now. `None` if there has never been a slot.
     pub async fn feed(&self) -> Result<Option<Feed>> {
-        let Some(tree) = self.feed_tree().await? else { return Ok(None) };
-        let statement = self.fresh_statement().await?;
-        let head = statement.get(tree, HEAD, Sight::Snapshot).await?.ok_or_else(malformed)?;
-        Ok(Some(Feed { statement, tree, head: decode(&head.value)?, chunk: None }))
+        while let Some(tree) = self.feed_tree().await? {
+            let statement = self.fresh_statement().await?;
+            if let Some(head) = statement.get(tree, HEAD, Sight::Snapshot).await? {
+                return Ok(Some(Feed { statement, tree, head: decode(&head.value)?, chunk: None }));
+            }
+            self.require_other_feed_than(tree).await?;
+        }
+        Ok(None)
+    }
+
+    /// A tree has no head only once it has been replaced.
+    async fn require_other_feed_than(&self, tree: Tree) -> Result<()> {
+        (self.feed_tree().await? != Some(tree)).then_some(()).ok_or_else(malformed)
+    }
+
+    /// The feed's tree, which a shared lock keeps from being replaced.
+    async fn lock_feed_tree(&self, lock: RowLock) -> Result<Tree> {
+        match self.statement().lock(ROOT, POINTER, Approach { lock, ..LATEST }).await? {
+            Found::Row(row) => decode(&row.value),
+            _ => Err(malformed()),
+        }
     }
 
     /// The same, once no other transaction can seal, add a slot or free chunks. It makes the feed if need be.
@@ -161,10 +178,10 @@ impl Transaction {
                 self.make_feed().await?;
                 continue;
             };
-            let Found::Row(_) = self.statement().lock(tree, HEAD, LATEST).await? else {
-                return Err(malformed());
-            };
-            return self.feed().await?.ok_or_else(malformed);
+            if let Found::Row(_) = self.statement().lock(tree, HEAD, LATEST).await? {
+                return self.feed().await?.ok_or_else(malformed);
+            }
+            self.require_other_feed_than(tree).await?;
         }
     }
 
@@ -181,13 +198,41 @@ impl Transaction {
 }
 
 impl NodeState {
+    /// Gives up the stream if it has a lost block, and with it the slots that have yet to read any of it. All else
+    /// moves to a new tree, so it must be readable.
+    pub(crate) async fn drop_lost_stream(self: &Arc<Self>, lost: &Lost) -> Result<()> {
+        let statement = self.own_statement();
+        let transaction = statement.transaction();
+        let Some(old) = transaction.feed_tree().await? else { return Ok(()) };
+        if !self.forest().has_any(old, lost).await?
+            || transaction.lock_feed_tree(RowLock::Update).await? != old
+        {
+            return Ok(());
+        }
+        let (feed, new) = (transaction.lock_feed().await?, transaction.create_system_tree().await?);
+        feed.lose_unread().await?;
+        let (to, all) = (Bound::Excluded(vec![CHUNKS]), Bound::Unbounded);
+        let mut rows = feed.statement.scan(old, all, to, Direction::Forward, Sight::Snapshot);
+        while let Some(row) = rows.next().await? {
+            // Whoever waits for a row must not go on with the old one.
+            if let Found::Row(last) = transaction.statement().lock(old, row.key, LATEST).await? {
+                transaction.put(new, row.key, &last.value).await?;
+                transaction.delete(old, row.key).await?;
+            }
+        }
+        transaction.put(ROOT, POINTER, &encode(&new)).await?;
+        transaction.drop_tree(old).await?;
+        tracing::warn!("the change feed's stream is damaged, and is given up");
+        commit(&statement).await
+    }
+
     /// This life's tree of notes. With one for all lives, they would take turns with its few leaves.
     pub(super) async fn own_notes(self: &Arc<Self>) -> Result<Tree> {
         let plant = async {
             let statement = self.own_statement();
             let transaction = statement.transaction();
             let _need = transaction.connection().declare_need(Need::Vital);
-            let feed = transaction.feed_tree().await?.ok_or_else(malformed)?;
+            let feed = transaction.lock_feed_tree(RowLock::Share).await?;
             let tree = transaction.create_system_tree().await?;
             transaction.put(feed, &tree_key(self.id, tree), &encode(&tree)).await?;
             commit(&statement).await.map(|()| tree)
