@@ -204,3 +204,15 @@ fn a_replicas_session_is_one_on_its_next_node_too() {
         assert_eq!(client.value("SELECT count(*) FROM child").await, "1");
     });
 }
+
+#[test]
+fn sessions_that_apply_a_stream_share_a_node() {
+    tell(async |stage| {
+        let mut clients = futures::future::join_all((0..6).map(|_| stage.client())).await;
+        assert_eq!(crate::moves::shares(&mut clients).await, [2; 3]);
+        for client in &mut clients {
+            client.say("SET session_replication_role = replica; SET synchronous_commit = on").await;
+        }
+        assert!(crate::moves::shares(&mut clients).await.contains(&6));
+    });
+}

@@ -481,29 +481,38 @@ fn a_check_whose_command_has_ended_lets_go_of_its_table() {
 
 #[test]
 fn a_damaged_stream_costs_only_the_slots_that_have_yet_to_read() {
-    tell(Stack::Sql, 2, async |stage| {
-        let ask =
-            async |text: &str| sql::ask_at(stage.sql_address(1), text).await.concat().join(" ");
-        ask("CREATE TABLE t (s bytea); CREATE PUBLICATION p FOR TABLE t").await;
-        for slot in ["behind", "current"] {
-            ask(&format!("SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')")).await;
-        }
-        for _ in 0..20 {
-            ask("INSERT INTO t SELECT sha512(g::text::bytea) FROM generate_series(1, 50) g").await;
-        }
-        let advance = "SELECT pg_replication_slot_advance('current', pg_current_wal_lsn())";
-        ask(advance).await;
-        let stored = flushed(stage).await;
-        // Each chunk is a frame of zstd.
-        let is_chunk = |it: &&Stored| it.body.windows(4).any(|it| it == b"\x28\xB5\x2F\xFD");
-        lose(stage, &[stored.iter().filter(is_chunk).nth(10).expect("a chunk")]).await;
-        assert_eq!(stage.mend(0).await.unwrap().len(), 1);
-        assert_eq!(stage.problems().await, [""; 0]);
-        let status = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
-        let before = ask("SELECT pg_current_wal_lsn()").await;
-        ask("INSERT INTO t VALUES ('later')").await;
-        assert_eq!(ask(&format!("SELECT pg_current_wal_lsn() > '{before}'")).await, "t");
-        ask(advance).await;
-        assert_eq!(ask(status).await, "lost reserved");
-    });
+    // Short chunks lie in leaves, and long ones in overflow.
+    for (rows, rounds) in [(1, 200), (50, 20)] {
+        tell(Stack::Sql, 2, async move |stage| {
+            let ask =
+                async |text: &str| sql::ask_at(stage.sql_address(1), text).await.concat().join(" ");
+            ask("CREATE TABLE t (s bytea); CREATE PUBLICATION p FOR TABLE t").await;
+            for slot in ["behind", "current"] {
+                ask(&format!("SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')"))
+                    .await;
+            }
+            for _ in 0..rounds {
+                ask(&format!(
+                    "INSERT INTO t SELECT sha512(g::text::bytea) FROM generate_series(1, {rows}) g"
+                ))
+                .await;
+                ask("SELECT pg_current_wal_lsn()").await;
+            }
+            let advance = "SELECT pg_replication_slot_advance('current', pg_current_wal_lsn())";
+            ask(advance).await;
+            let stored = flushed(stage).await;
+            // Each chunk is a frame of zstd.
+            let is_chunk = |it: &&Stored| it.body.windows(4).any(|it| it == b"\x28\xB5\x2F\xFD");
+            let chunks = Vec::from_iter(stored.iter().filter(is_chunk));
+            lose(stage, &[chunks[chunks.len() / 2]]).await;
+            assert_eq!(stage.mend(0).await.unwrap().len(), 1);
+            assert_eq!(stage.problems().await, [""; 0]);
+            let status = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
+            let before = ask("SELECT pg_current_wal_lsn()").await;
+            ask("INSERT INTO t VALUES ('later')").await;
+            assert_eq!(ask(&format!("SELECT pg_current_wal_lsn() > '{before}'")).await, "t");
+            ask(advance).await;
+            assert_eq!(ask(status).await, "lost reserved");
+        });
+    }
 }
