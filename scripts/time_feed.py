@@ -173,6 +173,7 @@ class Timing:
             rate = self.cost(shape, "one slot")
             consumer.reach(self.new_payments())
         self.say(f"{shape}, lag flat out: {consumer.describe_lag()}")
+        self.cost(shape, "no slot again")
         return rate
 
     def backlog(self) -> None:
