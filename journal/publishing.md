@@ -21,7 +21,52 @@ Transactions leave *notes*, a *round* merges them into one stored stream by thei
 
 A note's key begins with the highest timestamp that its node had heard of. That is below its commit's, so a round that is cut short by its memory can stop reading early.
 
-A table that is published takes no additions, so each row in the stream is one that it really had.
+## Additions
+
+At first a published table took no additions, so that each row in the stream was one that it really had. That cost reservable columns 64% of their rate. Now an addition leaves only its amounts in the note, and the round supplies the row. It reads the row once, as of just before the first such commit, and carries it through the others in commit order.
+
+| Option | Verdict |
+| --- | --- |
+| The adder reads its row | It would fetch the hot leaf, and still not know which additions will commit first. Not built. |
+| The round reads the row before each addition | Each read goes back through all later ones, which is quadratic in the lag. Not built. |
+| Every update carries its stored row too, so that the round never reads again | It doubles the notes. An update only marks its key instead, and the next addition is read anew. |
+| The sealer keeps the rows from round to round | It saves a read of each hot row every 20 ms, but must know of every change that leaves no note. Not built. |
+| The sealer spells the rows | Any node makes rounds, with no catalog. The sender spells them by a layout that the note has. |
+
+Three things followed. A dropped tree must outlast the next round. A table that was out of its publications has had unmarked updates, so its definition counts such changes, and a new count ends a run. And rows must be short, or one transaction could fill the sealer's memory.
+
+An addition that also sets a column keeps the lock: the last to be admitted wins, which need not be the last to commit. So does one to a table with an enum, whose labels the sender would need as they then were.
+
+## Who reads the notes
+
+The sealer used to read every life's tree, one after the other. It took each leaf from its writer, which had to take it back to remove the notes. Now each life reads its own, and sends them in one answer.
+
+## Figures
+
+`scripts/time_feed.py --seconds 3`, with 192 clients, a million accounts, and three nodes of six workers beside PostgreSQL 18 on one AMD EPYC machine of 32 cores. The release builds had no link-time optimization. *Before* is 76493723, and *after* has both changes above, which were not timed apart. Three figures are three runs, and one is a single run.
+
+| Payments a second | PostgreSQL | Before | After |
+| --- | --- | --- | --- |
+| Hot accounts, no slot | 12,500, 13,800, 15,300 | 27,300, 29,100, 30,200 | 22,400, 30,900, 30,600 |
+| The same with one slot | 13,500, 13,100, 15,100 | 21,500, 22,700, 23,300 | 18,100, 22,900, 23,700 |
+| Even accounts, without and with | | 31,600 and 26,000 | 32,600 and 23,600 |
+| Reservable, statement by statement | | 17,400 and 6,200 | 16,500 and 14,200 |
+| Reservable, and setting a column | | 30,800 and 19,500 | 30,900 and 21,200 |
+| Through one slot, from a backlog | 22,600, 21,700, 23,100 | | 289,000, 257,000, 250,000 |
+
+| The lag's p99, in ms | PostgreSQL | Before | After |
+| --- | --- | --- | --- |
+| Flat out, hot accounts | 201, 43, 52 | 811, 751, 1,002 | 125, 222, 212 |
+| At 70% of the rate with a slot | 10, 2, 4 | | 82, 44, 70 |
+| The longest through a kill of the sealer | | | 544, 440, 529 |
+
+The first *after* run shared its processors with other work. Before, the feed fell behind the writers at their full rate, and now it keeps up.
+
+**A slot costs the writers 19% to 26%, and the aim was 10%.** The guess that locks on hot rows caused that was wrong for pipelines, which are forwarded to their rows anyway: even accounts cost as much. Only reservable columns gained. A payment logs 800 bytes with no slot and 1,970 with one, so blocks are also stored sooner. By its layout, two fifths of its note are the tables' descriptions. In a profile on four shared cores, the feed's own functions had about 6% of the nodes' time.
+
+## A connection that was lost once
+
+On a crowded machine, `test_postgres_subscribes_through_kills` once lost its connection through the proxy during `CREATE_REPLICATION_SLOT`, before any kill. Its logs are gone. The proxy ends such a connection only when it stops, when the node hangs up, or when the node is evicted, cut off or silent for 2 s. The soonest of those is an eviction, after 250 ms. Freezing the node for 400 ms gave a connection that closed with no error, and 200 ms did no harm. Other sessions ride through that, so only this one would show it.
 
 ## What was seen
 
@@ -33,12 +78,10 @@ One transaction of ten million rows, on two nodes with caches of 128 MiB, took a
 
 ## What is left
 
-- **The rates.** Nobody has timed the cost to writers, the rate of reading or the lag against issue 62's targets.
-- **One failure is unexplained.** On a crowded machine, `test_postgres_subscribes_through_kills` once lost its connection through the proxy during `CREATE_REPLICATION_SLOT`, before any kill. Its logs were gone, and over 200 more tries of that step passed. The proxy ends such a connection when it finds a node silent, which would fit, but nothing shows it.
-- `--finish` keeps a slot for the way back by default, so a moved database takes no additions until `--abandon`. That holds until the next item is built.
-- Additions on published tables. Record the terms, and have the round apply them to the row as of the last round, in commit order. One that also sets a column must keep the lock.
+- **The cost to writers.** Store each description once for a life, and not in every note. Remove sealed notes a leaf at a time.
+- Additions that set a column, and those to tables with enums.
 - Row filters, column lists, `TABLES IN SCHEMA`, `publish_via_partition_root`, `binary`.
-- `baton check` doesn't mend the feed's trees. Damage to a note loses the slots, and damage to the head stops the feed.
-- Debezium runs only in its shared case, and not in CI. JDBC's and npm's own clients were never tried.
-- The comparison of forms has no published table.
-- `baton follow` from Baton copies each table with one session, and no rights on the database itself, for want of `aclexplode`.
+- `baton check` gives up a damaged stream, but can't mend the leaf with the head and the slots.
+- A restore from before the first slot has no leap, so its positions may repeat.
+- Debezium runs only in its shared case, and not in CI.
+- `baton follow` from Baton copies each table with one session.
