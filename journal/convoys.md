@@ -123,3 +123,25 @@ After [a long hold](bugs/convoy-outlasts-its-hold.md), the longest lines stood s
 | **3 s and 2 s** | 4,478 to 5,561 |
 
 The least was chosen, since it is also how long others can be passed. It is only for pipelines, whose order is loose anyway. Statement by statement it gained nothing, and would depart from PostgreSQL's order.
+
+## The first queue, again
+
+[That bug](bugs/first-queues-pass-five-seconds.md) stays open, and none of this was kept. 2,000 simulated clients began at once to call the locking function, on 8 nodes, for two seconds. These are the longest waits, in four seeds, with holders going first.
+
+| Trial | Seconds |
+| --- | --- |
+| As it is | 13.9 to 16.5 |
+| Eight calls of a statement run on a worker until its footprint is learnt, and the rest wait for up to 1 s | 6.8 to 13.3 |
+| That, and gathering sees a holder behind a sign or a `FOR UPDATE` | 9.2 to 13.0 |
+| All that, a holder passes any line at a free row, and 10 s of patience with other pipelines | 6.8 to 11.0 |
+| The same with 3 s of patience, and a sequence's first range of 8,192 | 5.5 to 10.0 |
+
+The wait for a footprint gains, but only if it comes before the batch asks whether it dashes. It was set aside because it passes no test, and because a successor that has run no calls would make its first ones wait after a crash, which was not measured.
+
+A count of the waits that were made with a row locked showed three causes:
+
+- **The ledger's last leaf.** A call inserts last, under an ID that no footprint has. Each node's first range is 32 values, which get no leaf of their own, so that insert took 130 ms by a fetch and 28 ms by a post. Even 128 clients made only 200 to 270 calls a second. With a long first range that wait was gone, and the next took its place.
+- **The entry's leaf,** which a call meant to post to and so did not gather. It fetches that after all once it has a hot row, in 100 to 150 ms.
+- **Guests with no footprint.** A worker that has only errands learns from those, and they are the calls that queue. So a footprint should be the node's, and not a worker's.
+
+Statement by statement, the longest wait was 14 to 15 s with any order. The hottest row's line has 300 waiters and moves at under 50 a second even on one node, and it stands still while its holder is in another line.
