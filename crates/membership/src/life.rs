@@ -12,9 +12,10 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
+use std::time::Duration;
 
 use baton_host::{planted, rare};
-use baton_model::{Evicted, HashMap, LifeId, Member, NodeId, View, ViewNumber};
+use baton_model::{Evicted, HashMap, LifeId, Member, NodeId, Slot, View, ViewNumber};
 use baton_storage::{Session, Storage};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use crate::EndReason;
 use crate::link::{Keeper, Link};
 use crate::membership::Shared;
 use crate::pace::{CONGESTED, Congestion};
-use crate::protocol::Event;
+use crate::protocol::{Event, unspared};
 
 /// Names the handler of a message. All channels to one member share one order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +69,7 @@ pub struct Life {
     handlers: Mutex<Option<Handlers>>,
     log_test_wanted: Notify,
     has_all_work: AtomicBool,
+    spared: Mutex<Vec<LifeId>>,
     end: OnceLock<EndReason>,
     /// One for each worker, so that waiters on different workers share no mutex.
     on_end: Vec<Notify>,
@@ -93,6 +95,7 @@ impl Life {
             handlers: Mutex::new(Some(Handlers::default())),
             log_test_wanted: Notify::new(),
             has_all_work: false.into(),
+            spared: Mutex::default(),
             end: OnceLock::new(),
             on_end: (0..baton_host::workers()).map(|_| Notify::new()).collect(),
         })
@@ -137,6 +140,13 @@ impl Life {
     /// Whether they still do so, by the last round of probes.
     pub fn has_queue(&self) -> bool {
         self.has_queue.load(Ordering::Relaxed)
+    }
+
+    /// What probes have lately taken, to each member that has answered one.
+    pub fn round_trips(&self) -> Vec<(Slot, Duration)> {
+        let (view, congestion) = (self.view(), self.congestion.lock());
+        let timed = |it: &Member| Some((it.slot, congestion.round_trip(it.life)?));
+        view.members.iter().filter_map(timed).collect()
     }
 
     /// It is closed when the life ends.
@@ -238,6 +248,20 @@ impl Life {
     /// Says whether the other members only stand by.
     pub fn set_has_all_work(&self, has_all_work: bool) {
         self.has_all_work.store(has_all_work, Ordering::Relaxed);
+    }
+
+    /// Names the members that are to do nothing for the others. They hand over their buckets.
+    pub fn spare(&self, members: &[LifeId]) {
+        let mut spared = self.spared.lock();
+        if *spared != members {
+            *spared = members.into();
+            self.shared.tell(Event::Spare(self.id(), members.into()));
+        }
+    }
+
+    /// The members of `view` that may be given work for the others. There is at least one.
+    pub fn unspared(&self, view: &View) -> Vec<LifeId> {
+        unspared(view, &self.spared.lock())
     }
 
     /// Waits until little that was sent to `to` is still on its way. For senders of bulk.

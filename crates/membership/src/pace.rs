@@ -29,6 +29,8 @@ const GAIN: u32 = 3;
 /// falls slowly.
 const RISE: u32 = 2;
 const FALL: u32 = 16;
+/// No round trip counts as longer in a link's mean, so that a stall is soon forgotten.
+const STALL: Duration = Duration::from_millis(250);
 /// A link's least round trip is that of the last one or two spans of this many probes, which take minutes.
 const SPAN: u32 = 1000;
 
@@ -44,16 +46,18 @@ struct RoundTrips {
     last: [Duration; 2],
     least: [Duration; 2],
     count: u32,
+    mean: Duration,
 }
 
 impl RoundTrips {
     fn new(first: Duration) -> Self {
-        Self { last: [first; 2], least: [first; 2], count: 0 }
+        Self { last: [first; 2], least: [first; 2], count: 0, mean: first }
     }
 
     fn add(&mut self, round_trip: Duration) {
         self.count = (self.count + 1) % SPAN;
         self.last = [self.last[1], round_trip];
+        self.mean = (3 * self.mean + round_trip.min(STALL)) / 4;
         self.least = match self.least {
             [_, newer] if self.count == 0 => [newer, round_trip],
             [older, newer] => [older, newer.min(round_trip)],
@@ -88,6 +92,11 @@ impl Congestion {
         if self.links.is_empty() {
             *self = Self::default();
         }
+    }
+
+    /// The link's smoothed round trip.
+    pub fn round_trip(&self, peer: LifeId) -> Option<Duration> {
+        self.links.get(&peer).map(|it| it.mean)
     }
 
     pub fn has_queue(&self) -> bool {

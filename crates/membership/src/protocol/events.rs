@@ -62,6 +62,8 @@ pub(crate) enum Event {
     End(LifeId, EndReason),
     Retire(Vec<LifeId>),
     BucketLocks(usize),
+    /// This life has been told that these members should master no buckets.
+    Spare(LifeId, Vec<LifeId>),
 }
 
 #[derive(Debug)]

@@ -53,6 +53,7 @@ pub(crate) struct Machine {
     handover_locks: usize,
     /// When to hand more buckets to a member that is short of its share, if one is.
     hand_over_at: Option<Duration>,
+    spared: Vec<LifeId>,
     /// The host's time at the last event.
     host_time: Duration,
     /// Time as this process has lived it, without its own pauses. All other times are on this clock.
@@ -102,6 +103,7 @@ impl Machine {
             buckets,
             handover_locks,
             hand_over_at: None,
+            spared: Vec::new(),
             host_time: now,
             now,
             standing: Standing::Outside,
@@ -245,7 +247,11 @@ impl Machine {
                 self.detector.link_changed(to, state);
             }
             Event::End(life, reason) if self.life() == Some(life) => self.end_life(reason, out),
-            Event::Link { .. } | Event::End(..) => return,
+            Event::Spare(own, spared) if self.life() == Some(own) => {
+                self.spared = spared;
+                self.plan_handover(self.timing.start_up());
+            }
+            Event::Link { .. } | Event::End(..) | Event::Spare(..) => return,
             Event::Join if self.standing == Standing::Outside => {
                 let until = now + self.timing.back_off(self.short_lives);
                 self.standing = Standing::BackingOff { until };
@@ -394,7 +400,7 @@ impl Machine {
         self.offer_at = None;
         let admits = view.members.iter().any(|member| member.admitted == view.number);
         let wait = if admits { self.timing.start_up() } else { self.timing.handover() };
-        self.hand_over_at = (!is_even(&view)).then_some(self.now + wait);
+        self.plan_handover(wait);
         self.detector.watch(self.now, &view);
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);
@@ -411,6 +417,10 @@ impl Machine {
         }
     }
 
+    fn plan_handover(&mut self, wait: Duration) {
+        self.hand_over_at = (!is_even(&self.roster.view, &self.spared)).then_some(self.now + wait);
+    }
+
     fn end_life(&mut self, reason: EndReason, out: &mut Vec<Effect>) {
         let Standing::Member { since, .. } = self.standing else { return };
         let was_short = self.now - since < self.timing.settled();
@@ -420,6 +430,7 @@ impl Machine {
         self.standing = Standing::Outside;
         self.me.token = self.me.token.wrapping_add(1);
         self.probes.clear();
+        self.spared.clear();
         out.push(Effect::Ended(reason));
     }
 
@@ -568,7 +579,7 @@ impl Machine {
                 rare!("membership-handover-in-steps");
             }
             self.offer_at = Some(self.now + self.timing.beat());
-            let next = change.apply(&self.roster.view, self.buckets);
+            let next = change.apply(&self.roster.view, self.buckets, &self.spared);
             out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });
         }
     }

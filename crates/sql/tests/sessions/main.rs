@@ -39,6 +39,7 @@ mod hot_rows;
 mod index_builds;
 mod interruptions;
 mod inverted;
+mod laggards;
 mod last_room;
 mod least_privilege;
 mod leaving_partitions;

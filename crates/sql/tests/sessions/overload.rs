@@ -26,7 +26,7 @@ fn pick_account() -> u64 {
 
 /// How a payment is sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Shape {
+pub enum Shape {
     /// As a pipeline whose updates can be additions.
     Adding,
     /// As a pipeline that reads the new balances, and so must lock its rows.
@@ -65,7 +65,7 @@ impl Shape {
         session
     }
 
-    async fn pay(self, session: &mut Connection) {
+    pub async fn pay(self, session: &mut Connection) {
         let mut ids = [pick_account(), pick_account()];
         let [payer, payee] = ids.map(|id| id.to_string());
         ids.sort_unstable();
@@ -93,10 +93,22 @@ impl Shape {
 
 /// A session of the tables' owner, and those of the clients, on eight nodes.
 async fn open_bank(shape: Shape, clients: usize) -> (Connection, Vec<Connection>) {
+    open_bank_on(&start_nodes(8).await, shape, clients).await
+}
+
+pub async fn start_nodes(count: u16) -> Vec<Node> {
     let (cluster, mut nodes) = (Cluster::with_large_journal(), Vec::new());
-    for id in 1..=8 {
+    for id in 1..=count {
         nodes.push(cluster.start_node(id).await);
     }
+    nodes
+}
+
+pub async fn open_bank_on(
+    nodes: &[Node],
+    shape: Shape,
+    clients: usize,
+) -> (Connection, Vec<Connection>) {
     let mut holder = nodes[0].connect().await;
     let schema = format!(
         "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint, name char(80));

@@ -57,6 +57,14 @@ impl NodeState {
         }
     }
 
+    /// The members that may have homes and territories.
+    fn homeowners(&self, view: &View) -> Vec<LifeId> {
+        match baton_host::planted!("laggard-keeps-its-homes") {
+            true => view.lives().collect(),
+            false => self.life.unspared(view),
+        }
+    }
+
     fn tell_others(&self, view: &View, message: &Message) {
         view.lives().filter(|&it| it != self.id).for_each(|member| self.tell(member, message));
     }
@@ -65,7 +73,7 @@ impl NodeState {
         let routing = &self.errands.routing;
         let mut surveys = std::mem::take(&mut *routing.surveys.lock());
         surveys.push(own);
-        let (before, members) = (routing.territories(), Vec::from_iter(view.lives()));
+        let (before, members) = (routing.territories(), self.homeowners(view));
         let plan = planners.territories.plan(&members, surveys);
         // Another planner may have told only some of the members before it died.
         let is_new_view = planners.told_territories.replace(view.number) != Some(view.number);
@@ -95,7 +103,7 @@ impl NodeState {
             planner.count(from, &samples);
             baton_host::yield_now().await;
         }
-        let (was_idle, plan) = (planner.is_idle(), planner.plan(&Vec::from_iter(view.lives())));
+        let (was_idle, plan) = (planner.is_idle(), planner.plan(&self.homeowners(view)));
         if was_idle && routing.plan.lock().is_empty() {
             return;
         }

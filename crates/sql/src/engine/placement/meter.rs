@@ -7,7 +7,7 @@ use baton_cache::Traffic;
 use baton_host::Instant;
 use baton_model::waits::Cause::{self, *};
 
-use super::policy::{Crowd, Flow, PERIOD, Report};
+use super::policy::{Crowd, Flow, PERIOD, Report, Verdicts};
 use crate::engine::Peers;
 use crate::engine::waits::WaitClass;
 
@@ -90,6 +90,8 @@ impl Meter {
             workers,
             is_congested: peers.life.is_congested(),
             is_divisible: peers.database.has_divisible_work(),
+            verdicts: Verdicts::new(peers.life.member().slot, peers.life.round_trips()),
+            runs: rate(with_errands.transactions, self.with_errands.transactions),
             flow,
         };
         *self = Self {

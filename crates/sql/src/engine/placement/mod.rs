@@ -175,6 +175,7 @@ impl Peers {
         {
             self.cache.stand_by_for(host);
         }
+        self.life.spare(&advice.laggards);
         self.database.set_gathered(!advice.shares.hosts.is_empty());
         self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
@@ -199,7 +200,7 @@ impl Peers {
     }
 
     async fn plan(self: Arc<Self>) {
-        let mut planner = Planner::new(self.placement.heard.lock().advice.shares.clone());
+        let mut planner = Planner::new(now(), self.placement.heard.lock().advice.clone());
         while self.placement.wanted.lock().take_if(|at| at.elapsed() > VIGIL).is_none() {
             let (next, view) = (now() + PERIOD, self.life.view());
             let is_for_all =

@@ -4,8 +4,11 @@
 //! 1. [`gathering`]: if transactions wait much for other nodes, and one node serves them better, all go there.
 //! 2. [`meeting`]: otherwise only those that queue for rows go to one node. So those that share least are spread.
 //! 3. [`relief`]: of the rest, a node that is slow or new gets less than an even share.
+//!
+//! [`laggards`] get no sessions, and do nothing for the other nodes.
 
 mod gathering;
+mod laggards;
 mod meeting;
 mod relief;
 
@@ -17,6 +20,8 @@ use baton_model::LifeId;
 use serde::{Deserialize, Serialize};
 
 use self::gathering::Gathering;
+use self::laggards::Laggards;
+pub(super) use self::laggards::Verdicts;
 use self::relief::Relief;
 
 /// How often the planner is given reports, while any node wants advice.
@@ -51,6 +56,9 @@ pub(crate) struct Report {
     pub is_congested: bool,
     /// Most of the cluster's writing has territories to go to.
     pub is_divisible: bool,
+    pub verdicts: Verdicts,
+    /// The transactions a second that it has run itself, errands among them.
+    pub runs: f32,
     pub flow: Flow,
 }
 
@@ -87,6 +95,7 @@ pub(crate) struct Advice {
     pub detour: Option<(LifeId, u8)>,
     /// It is the host, and the others have hardly any direct clients.
     pub has_all_work: bool,
+    pub laggards: Vec<LifeId>,
 }
 
 type Reports = [(LifeId, Report)];
@@ -96,6 +105,7 @@ pub(super) struct Planner {
     turn: u8,
     gathering: Gathering,
     relief: Relief,
+    laggards: Laggards,
 }
 
 impl Flow {
@@ -144,13 +154,14 @@ fn detour(shares: &Shares, reports: &Reports, own: LifeId, turn: usize) -> Optio
 }
 
 impl Planner {
-    /// It goes on from the shares that the proxies have, which another planner may have given them.
-    pub fn new(inherited: Shares) -> Self {
+    /// It goes on from the last advice, which another planner may have given.
+    pub fn new(now: Instant, inherited: Advice) -> Self {
         Self {
             members: Vec::new(),
             turn: 0,
-            gathering: Gathering::new(inherited.hosts),
-            relief: Relief::new(&inherited.reduced),
+            gathering: Gathering::new(inherited.shares.hosts),
+            relief: Relief::new(&inherited.shares.reduced),
+            laggards: Laggards::new(now, &inherited.laggards),
         }
     }
 
@@ -168,7 +179,9 @@ impl Planner {
             Some(&it.0) == hosts.first() && it.1.flow.transactions >= NEARLY_ALL * all.transactions
         };
         let alone = reports.iter().find(has_all_work).map(|it| it.0);
-        let shares = Shares { reduced: self.relief.step(now, reports, alone.is_some()), hosts };
+        let laggards = self.laggards.step(now, reports);
+        let reduced = self.relief.step(now, reports, alone.is_some(), &laggards);
+        let shares = Shares { reduced, hosts };
         // Until then the others have blocks to replay and locks to hand over.
         let alone = alone.filter(|_| !self.gathering.is_recovering(now));
         self.turn = self.turn.wrapping_add(1);
@@ -182,6 +195,7 @@ impl Planner {
                     meeting,
                     detour,
                     has_all_work: alone == Some(life),
+                    laggards: laggards.clone(),
                 },
             )
         };

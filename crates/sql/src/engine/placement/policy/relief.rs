@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_host::{Instant, rare};
 use baton_model::LifeId;
 
-use super::{Flow, Reports};
+use super::{Flow, PERIOD, Reports};
 
 /// A node is slow if its transactions are delayed so many times as long as the median's, and so many seconds
 /// longer. It is level with the others below half of that margin.
@@ -78,7 +78,9 @@ impl Weight {
         if self.share >= 1.0 {
             (self.share, self.leave) = (1.0, None);
         } else if self.share < LEAST {
-            let length = self.leave.map_or(SHORTEST_LEAVE, |it| (2 * it.1).min(LONGEST_LEAVE));
+            let length = self
+                .leave
+                .map_or(SHORTEST_LEAVE, |it| (2 * it.1).clamp(SHORTEST_LEAVE, LONGEST_LEAVE));
             *self = Self { leave: Some((now + length, length)), ..Self::new(LEAST) };
         }
     }
@@ -102,6 +104,7 @@ impl Relief {
         now: Instant,
         reports: &Reports,
         is_gathered: bool,
+        laggards: &[LifeId],
     ) -> Vec<(LifeId, u8)> {
         let delay = |it: Flow| (it.transactions > 0.0 && !is_gathered).then(|| it.each(it.delays));
         let mut delays = Vec::from_iter(reports.iter().filter_map(|it| delay(it.1.flow)));
@@ -110,8 +113,10 @@ impl Relief {
         self.0.retain(|life, _| reports.iter().any(|it| it.0 == *life));
         for (life, report) in reports {
             let weight = self.0.entry(*life).or_insert_with(|| Weight::new(1.0));
-            // A newcomer that does not serve yet has shown nothing.
-            if report.workers > 0 {
+            if laggards.contains(life) {
+                *weight = Weight { leave: Some((now + PERIOD, PERIOD)), ..Weight::new(LEAST) };
+            } else if report.workers > 0 {
+                // A newcomer that does not serve yet has shown nothing.
                 weight.adjust(now, delay(report.flow).zip(median));
             }
         }

@@ -31,6 +31,10 @@ fn with_room() -> Flow {
     flow(9000.0, 0.7, 5.0, 0.0)
 }
 
+fn inheriting(now: Instant, shares: Shares) -> Planner {
+    Planner::new(now, Advice { shares, ..Advice::default() })
+}
+
 fn report(sessions: u32, flow: Flow) -> Report {
     let crowd = Crowd { cached_blocks: 100, ..Crowd::default() };
     Report { crowd, sessions, workers: WORKERS, flow, ..Report::default() }
@@ -39,7 +43,8 @@ fn report(sessions: u32, flow: Flow) -> Report {
 impl Cluster {
     fn new(spread: Flow, gathered: Flow) -> Self {
         let (now, shares) = Default::default();
-        let (planner, members) = (Planner::new(Shares::default()), [1, 2, 3].map(LifeId).into());
+        let (planner, members) =
+            (Planner::new(now, Advice::default()), [1, 2, 3].map(LifeId).into());
         Self { planner, now, members, shares, sessions: 72, is_divisible: false, spread, gathered }
     }
 
@@ -166,7 +171,8 @@ fn divided_work_gets_a_host_only_if_that_has_room_or_it_still_shares_much() {
 fn there_is_no_host_for_direct_clients_that_send_statement_by_statement() {
     let anchored = Flow { anchored: 12_000.0, ..sharing() };
     assert_eq!(Cluster::new(anchored, with_room()).run(60_000), 0.0);
-    let mut planner = Planner::new(Shares { hosts: vec![LifeId(1)], reduced: Vec::new() });
+    let mut planner =
+        inheriting(Instant::default(), Shares { hosts: vec![LifeId(1)], reduced: Vec::new() });
     let reports = [1, 2, 3].map(|life| (LifeId(life), report(24, anchored)));
     let [.., last] = [(); 3].map(|()| planner.step(Instant::default(), &reports));
     assert_eq!(last[0].1.shares.hosts, []);
@@ -215,7 +221,7 @@ fn the_next_planner_keeps_a_dead_hosts_sessions_on_its_successor_though_their_ba
     let mut cluster = Cluster::new(sharing(), with_room());
     cluster.run(3000);
     cluster.members.remove(0);
-    cluster.planner = Planner::new(cluster.shares.clone());
+    cluster.planner = inheriting(cluster.now, cluster.shares.clone());
     cluster.gathered = flow(12_000.0, 1.0, 6.0, 0.0);
     assert_eq!((cluster.run(5000), cluster.hosts()), (1.0, vec![2, 3]));
 }
@@ -226,7 +232,7 @@ fn a_load_that_may_have_ended_its_host_in_the_trial_is_spread_and_stays_so() {
     cluster.run(400);
     assert_eq!(cluster.hosts(), [1]);
     cluster.members.remove(0);
-    cluster.planner = Planner::new(cluster.shares.clone());
+    cluster.planner = inheriting(cluster.now, cluster.shares.clone());
     assert_eq!(cluster.run(100_000), 0.0);
     assert!(cluster.run(30_000) > 0.0);
 }
@@ -237,7 +243,7 @@ fn a_node_that_is_leaving_or_far_from_storage_is_no_host() {
     let far = Report { flow: Flow { for_storage: 15.0, ..sound.flow }, ..sound };
     for unfit in [Report { workers: 0, ..sound }, far] {
         let reports = [(LifeId(1), unfit), (LifeId(2), sound), (LifeId(3), sound)];
-        let mut planner = Planner::new(Shares::default());
+        let mut planner = Planner::new(now, Advice::default());
         let [.., last] = [(); 3].map(|()| planner.step(Instant::default(), &reports));
         assert_eq!(last[0].1.shares.hosts, [LifeId(2)]);
     }
@@ -262,7 +268,7 @@ fn percentages(planner: &mut Planner, waits: impl Iterator<Item = f32>) -> Vec<u
 fn only_a_node_that_stays_slow_loses_its_share_and_is_tried_again_ever_more_seldom() {
     let of = |waits: &[f32], periods| {
         percentages(
-            &mut Planner::new(Shares::default()),
+            &mut Planner::new(now, Advice::default()),
             waits.iter().copied().cycle().take(periods),
         )
     };
@@ -276,7 +282,7 @@ fn only_a_node_that_stays_slow_loses_its_share_and_is_tried_again_ever_more_seld
 
 #[test]
 fn a_newcomer_under_load_gets_its_share_over_some_seconds() {
-    let mut planner = Planner::new(Shares::default());
+    let mut planner = Planner::new(now, Advice::default());
     planner.step(Instant::default(), &[1, 2].map(|life| (LifeId(life), report(9, with_room()))));
     let rising = percentages(&mut planner, std::iter::repeat_n(20.0, 50));
     assert!(rising.is_sorted() && rising[0] == 10 && rising[30] < 50 && rising[49] == 100);
