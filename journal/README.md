@@ -20,6 +20,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [0.7.0 against earlier releases](against-earlier-releases.md)
 - [Scaling out over a slow network](scale-out.md)
 - [Pacing by congestion](pace-by-congestion.md)
+- [Sparing a slow node](laggards.md)
 - [What skew cost on sixteen machines](skew.md)
 - [Two terabytes](two-terabytes.md)
 - [A benchmark of billions of rows](large-benchmark.md)

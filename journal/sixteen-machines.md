@@ -45,3 +45,20 @@ Next time, measure what the hosts take first, and replace the starved machines b
 ## The second run
 
 The question is the same, on machines that are first checked for stolen cores. It adds two: whether pacing costs anything flat out, and what the waiting clients of a convoy wait for.
+
+**The machines were no quieter.** With all cores spinning, the hosts took at most 1.7 from any. But under Baton's load they took up to 5.3, from one machine and then another. That is time spent waiting to wake: a sleep of 1 ms on the worst was 18 ms late at its p99, and on most others 1 to 3. Keeping the cores awake with idle loops did not raise the rate, and three machines were replaced after the second pair of runs. The set-up was that of the first run, with no ledger entries at first, and the program was `76493723`.
+
+| Direct and flat out, in turn | New: a second, p99, longest | 0.8.0 |
+| --- | --- | --- |
+| From cold | 35,900, 1.1 s, 2.7 s | 34,700, 1.2 s, 4.4 s |
+| With idle loops | 31,200, 1.3 s, 4.2 s | **2,800, 24 s, 28 s** |
+| With three machines replaced | 58,200, 0.54 s, 2.1 s | 47,200, 0.81 s, 3.0 s |
+| | 61,300, 0.51 s, 1.4 s | 58,900, 0.67 s, 2.4 s |
+| | 50,300, 1.1 s, 3.5 s | 44,100, 1.3 s, 4.3 s |
+
+- **Pacing costs nothing flat out.** The new program was ahead in each pair, though by less than 0.8.0's own range. Its nodes sent about 10,000 packets a second where 0.8.0's sent 16,000, at the same rate.
+- **The convoy is 0.8.0's too.** Its transactions of over 4 s spent 13.5 s waiting for row locks, though each was a plain addition, and the nodes sent hardly any errands.
+- **One starved node doubles everybody's time.** At 30,000 a second, direct, the median was 75 ms until one node was starved. The other nodes' mean was then 130 to 220 ms, and its own 607, so its clients fell 13 s behind. That led to [sparing such a node](laggards.md).
+- At 30,000 behind proxies, through one kill, two nodes and a client machine were starved. The p99 was 8.3 s, and the longest wait 18 s.
+
+The new program's books were correct after all its runs.

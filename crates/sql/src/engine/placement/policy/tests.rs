@@ -243,7 +243,7 @@ fn a_node_that_is_leaving_or_far_from_storage_is_no_host() {
     let far = Report { flow: Flow { for_storage: 15.0, ..sound.flow }, ..sound };
     for unfit in [Report { workers: 0, ..sound }, far] {
         let reports = [(LifeId(1), unfit), (LifeId(2), sound), (LifeId(3), sound)];
-        let mut planner = Planner::new(now, Advice::default());
+        let mut planner = Planner::new(Instant::default(), Advice::default());
         let [.., last] = [(); 3].map(|()| planner.step(Instant::default(), &reports));
         assert_eq!(last[0].1.shares.hosts, [LifeId(2)]);
     }
@@ -268,7 +268,7 @@ fn percentages(planner: &mut Planner, waits: impl Iterator<Item = f32>) -> Vec<u
 fn only_a_node_that_stays_slow_loses_its_share_and_is_tried_again_ever_more_seldom() {
     let of = |waits: &[f32], periods| {
         percentages(
-            &mut Planner::new(now, Advice::default()),
+            &mut Planner::new(Instant::default(), Advice::default()),
             waits.iter().copied().cycle().take(periods),
         )
     };
@@ -282,7 +282,7 @@ fn only_a_node_that_stays_slow_loses_its_share_and_is_tried_again_ever_more_seld
 
 #[test]
 fn a_newcomer_under_load_gets_its_share_over_some_seconds() {
-    let mut planner = Planner::new(now, Advice::default());
+    let mut planner = Planner::new(Instant::default(), Advice::default());
     planner.step(Instant::default(), &[1, 2].map(|life| (LifeId(life), report(9, with_room()))));
     let rising = percentages(&mut planner, std::iter::repeat_n(20.0, 50));
     assert!(rising.is_sorted() && rising[0] == 10 && rising[30] < 50 && rising[49] == 100);

@@ -1,0 +1,31 @@
+# Sparing a slow node
+
+## The problem
+
+On sixteen machines, one node whose host took five of its eight cores [made everybody's transactions twice as long](sixteen-machines.md#the-second-run). Taking its sessions did not help. It still mastered a sixteenth of the blocks, and was the home of a sixteenth of the hot leaves. The roofline is a cluster without that node.
+
+## Options
+
+| Option | What it gave, or why not |
+| --- | --- |
+| It leaves, as a sick node does | Not built. That closes its direct sessions and empties its cache, and on those machines the trouble went from node to node within a minute. |
+| It stays, with no buckets, homes or sessions | Chosen. A wrong verdict costs a handover, and no client notices. |
+| Judge by its transactions' times, as shares do | Not built. Once its sessions have gone, nothing shows whether it is still slow. |
+| Judge by its own round trips | It never found a node that ran 24 ms in every 60. That node sends its probes only while it runs, and their echoes are back before it stops. |
+| Judge by the others' round trips to it | Chosen. Over half of the members must agree. |
+| Store the verdict in the view | Not built. Every member gets the planner's advice within a period, so all deal the buckets alike, and the view's format stays. |
+
+## What each part gains
+
+These are simulated: eight nodes with links of 1.75 ms each way, 400,000 accounts, and 160 clients that each send a pipelined payment every 150 ms. Two nodes send all their packets 30 ms late. Cells have the mean time of a payment on the other six, in milliseconds, for two seeds. It was 29 to 33 before.
+
+| | The two have no clients, as behind a proxy | They keep their direct clients | Those clients |
+| --- | --- | --- | --- |
+| Nothing is spared | 113 and 101 | 157 and 187 | 248 and 312 |
+| Only their homes | 66 and 53 | 132 and 106 | 277 and 202 |
+| Only their buckets | 69 and 59 | 83 and 89 | 134 and 129 |
+| **Both** | **32 and 32** | **47 and 44** | **115 and 109** |
+
+In the last three rows, all of their direct clients' payments are forwarded.
+
+**It did far less in a harsher set-up:** 20,000 accounts, so that all leaves are hot, links that vary between 1.25 and 3.75 ms, and two nodes that ran 36 ms in every 90. Payments took 82 to 95 ms before. They then took 195, 197 and 173 with nothing spared, and 167, 197 and 153 with it. In the second seed nobody was spared, probably since the round trips were hardly twice the others'. What else waited for those nodes was not traced.
