@@ -246,7 +246,7 @@ impl<'r, 'o> Guest<'r, 'o> {
             None => self.read_steps().await?,
         };
         batch.find_tail();
-        batch.forecast(env, &batch.nested()).fetch(batch.dashes()).await;
+        batch.forecast(env, &batch.nested()).fetch_as_guest(batch.dashes()).await;
         if let Err(error) = drive(runner, batch, self).await? {
             let at = usize::from(self.step);
             if self.is_result(&error) && self.fits(at, &batch.statements[at].prepared) {

@@ -114,6 +114,14 @@ impl<'b> Forecast<'b> {
             .set_course(course, self.queries.iter().filter(|it| it.is_in_tail).map(|it| &it.keys));
     }
 
+    /// An errand from a slow node has not come for any leaf. It must leave the hot ones at their homes.
+    pub async fn fetch_as_guest(&self, dashes: bool) {
+        if self.env.service.peers.expects_detours() && self.course(true, None) == Course::Posting {
+            self.follow(Course::Posting);
+        }
+        self.fetch(dashes).await;
+    }
+
     /// If the batch [dashes](Batch::dashes), its leaves are gathered.
     pub async fn fetch(&self, dashes: bool) {
         let env = self.env;

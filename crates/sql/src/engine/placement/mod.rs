@@ -8,7 +8,7 @@ mod policy;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use baton_continuity::Shares;
@@ -51,6 +51,7 @@ pub(crate) struct Placement {
     host: AtomicU32,
     /// That of the advice, with its percentage in the lowest byte.
     detour: AtomicU64,
+    expects_detours: AtomicBool,
     anchored: AtomicU64,
 }
 
@@ -107,6 +108,11 @@ impl Peers {
     /// Counts exchanges of direct sessions that no other node could have run.
     pub fn note_anchored(&self, count: u32) {
         self.placement.anchored.fetch_add(count.into(), Relaxed);
+    }
+
+    /// Whether slow nodes may send this one transactions that belong nowhere in particular.
+    pub fn expects_detours(&self) -> bool {
+        self.placement.expects_detours.load(Relaxed)
     }
 
     /// Call it now and then while sessions could follow advice. It has that kept up to date if they are busy.
@@ -180,6 +186,8 @@ impl Peers {
         self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
         self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);
+        let Shares { hosts, reduced } = &advice.shares;
+        self.placement.expects_detours.store(hosts.is_empty() && !reduced.is_empty(), Relaxed);
         heard.advice = advice;
     }
 
