@@ -26,6 +26,6 @@ These are simulated: eight nodes with links of 1.75 ms each way, 400,000 account
 | Only their buckets | 69 and 59 | 83 and 89 | 134 and 129 |
 | **Both** | **32 and 32** | **47 and 44** | **115 and 109** |
 
-In the last three rows, all of their direct clients' payments are forwarded.
+In the last three rows, all of their direct clients' payments are forwarded. Those errands then fetched hot leaves from their homes, as if they had come for them. They now post to them. With 20,000 accounts and 80 clients, that took the others' mean from 42 and 58 ms to 36 and 47, where it was 28 before.
 
 **It did far less in a harsher set-up:** 20,000 accounts, so that all leaves are hot, links that vary between 1.25 and 3.75 ms, and two nodes that ran 36 ms in every 90. Payments took 82 to 95 ms before. They then took 195, 197 and 173 with nothing spared, and 167, 197 and 153 with it. In the second seed nobody was spared, probably since the round trips were hardly twice the others'. What else waited for those nodes was not traced.
