@@ -69,7 +69,8 @@ impl Meter {
             for_storage,
             delays,
             for_rows: waited_here(&[Lock]),
-            shared: waited_here(&[Block, Descent, Split, Question, Sequence]),
+            for_blocks: waited_here(&[Block, Descent, Split]),
+            for_answers: waited_here(&[Question, Sequence]),
         };
         let latest = rate(contests, self.contests);
         let fading = (-elapsed.div_duration_f32(MEMORY)).exp();

@@ -36,7 +36,7 @@ const OVERLOADED: f32 = 4.0;
 /// A spread load is bound by its hot rows if this share of its waits is for locks.
 const CONTENDED: f32 = 0.1;
 /// Divided work still shares much if this share of its other waits is for blocks and answers. That is
-/// measured this long after it was divided, when the leaves have followed.
+/// measured this long after it was divided, when most posts have ended.
 const STILL_SHARING: f32 = 0.25;
 const DIVIDING: Duration = Duration::from_secs(1);
 /// A load has lasted after this long without a lull.
@@ -362,11 +362,12 @@ impl Gathering {
             best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&reports.len()))?;
         let Report { workers, flow: own, .. } = report_of(reports, Some(host))?;
         let (sharing, workers) = (all.from_afar / all.waits, workers as f32);
+        // Leaves can take seconds to follow their territories.
+        let shared = all.for_answers + if self.has_lasted(now) { all.for_blocks } else { 0.0 };
         // Errands are all that well divided work wastes, so it would fill any host that it fills now.
         let may_gain = self.divisible_since.is_none_or(|since| {
             all.work < AT_EASE * workers
-                || now >= since + DIVIDING
-                    && all.shared > STILL_SHARING * (all.waits - all.for_rows)
+                || now >= since + DIVIDING && shared > STILL_SHARING * (all.waits - all.for_rows)
         });
         (sharing > SHARING
             && may_gain

@@ -80,9 +80,10 @@ pub(crate) struct Flow {
     pub from_afar: f32,
     pub for_storage: f32,
     pub delays: f32,
-    /// What the transactions that it ran, errands among them, have waited for locks, and for blocks and answers.
+    /// What the transactions that it ran, errands among them, have waited for locks, blocks and answers.
     pub for_rows: f32,
-    pub shared: f32,
+    pub for_blocks: f32,
+    pub for_answers: f32,
 }
 
 /// What one member is to tell its proxies and its sessions.
@@ -121,7 +122,8 @@ impl Flow {
             for_storage: sum.for_storage + factor * it.for_storage,
             delays: sum.delays + factor * it.delays,
             for_rows: sum.for_rows + factor * it.for_rows,
-            shared: sum.shared + factor * it.shared,
+            for_blocks: sum.for_blocks + factor * it.for_blocks,
+            for_answers: sum.for_answers + factor * it.for_answers,
         })
     }
 

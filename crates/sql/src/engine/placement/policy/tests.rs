@@ -163,8 +163,12 @@ fn divided_work_gets_a_host_only_if_that_has_room_or_it_still_shares_much() {
     let is_gathered = |spread| {
         Cluster { is_divisible: true, ..Cluster::new(spread, with_room()) }.run(60_000) > 0.9
     };
-    let loads = [sharing(), Flow { shared: 30.0, ..sharing() }, flow(3000.0, 0.6, 20.0, 0.5)];
+    let loads = [sharing(), Flow { for_answers: 30.0, ..sharing() }, flow(3000.0, 0.6, 20.0, 0.5)];
     assert_eq!(loads.map(is_gathered), [false, true, true]);
+
+    let fetching = Flow { for_blocks: 30.0, ..sharing() };
+    let mut cluster = Cluster { is_divisible: true, ..Cluster::new(fetching, with_room()) };
+    assert_eq!((cluster.run(10_000), cluster.run(10_000) > 0.9), (0.0, true));
 }
 
 #[test]
