@@ -13,8 +13,6 @@ use futures::future::{join, join_all};
 
 use crate::stage::*;
 
-/// Between a writer's writes.
-const PAUSE: Duration = Duration::from_millis(30);
 const BLOCKED: Ailment = Ailment::StuckWorker(Stuck::Blocked);
 
 fn scenario(nodes: usize, seed: u64) -> Scenario {
@@ -37,7 +35,7 @@ async fn keep_writing(stage: &Stage, node: usize, for_millis: u64) -> Vec<Durati
         let began = now();
         stage.write_through(node, 0..1).await;
         waits.push(began.elapsed());
-        baton_host::sleep(PAUSE).await;
+        millis(30).await;
     }
     waits
 }
@@ -77,16 +75,10 @@ async fn one_node_is_sick(stage: &Stage, ailment: Ailment) -> Vec<Vec<Duration>>
 fn a_node_that_cannot_work_costs_the_others_under_a_second_once() {
     for ailment in [BLOCKED, Ailment::BlockedLog, Ailment::WrongMtu] {
         let story = async move |stage: &Stage| {
-            for waits in one_node_is_sick(stage, ailment).await {
-                let is_slow = |wait: &Duration| wait.as_millis() >= 100;
-                let first = waits.iter().position(is_slow).unwrap_or(0);
-                let blink = &waits[first..=waits.iter().rposition(is_slow).unwrap_or(0)];
-                let length = blink.iter().map(|&it| it + PAUSE).sum::<Duration>() - PAUSE;
-                // Among more nodes, a write may first wait out two others that keep its leaf, each for 64 ms,
-                // while they wait for the sick one. A later write of the same blink then meets that itself.
-                let is_one_blink =
-                    length.as_secs() < 1 && (blink.len() == 1 || stage.scenario.nodes > 3);
-                assert!(is_one_blink, "with {ailment:?}, writes took {blink:?}");
+            for mut waits in one_node_is_sick(stage, ailment).await {
+                waits.sort_by(|a, b| b.cmp(a));
+                let is_one_blink = waits[0].as_secs() < 1 && waits[1].as_millis() < 100;
+                assert!(is_one_blink, "with {ailment:?}, writes took {:?}", &waits[..2]);
             }
         };
         tell_shipped(3, story);
