@@ -37,7 +37,29 @@ Other unique keys can make overlapping batches clash, in a deadlock that no serv
 
 The copy takes a third of PostgreSQL's time. Applying reaches 0.9 of its rate, and 0.66 through the proxy. At 4,000 payments a second, `--finish` took 0.6 s in both runs, of which 0.5 s is its watch for late writes.
 
-The guess that overlapping batches would multiply the rate was wrong here: eight sessions gain 7% over one. The cause has not been found. The source's one sending process may be the limit for both subscribers, since an earlier trial read a slot at only 31,000 to 38,000 payments a second. Reading the same backlog with `pg_recvlogical` would tell. The proxy may lose by spreading the sessions over nodes that then trade the same leaves.
+The guess that overlapping batches would multiply the rate was wrong here: eight sessions gained 7% over one. There were two causes.
+
+**The source's sender was the limit,** for both subscribers. It had a full core, and two thirds of that went to the kernel, since it sends each message by itself. A reader that pauses lets the source's kernel collect them. This is a bare reader of a backlog, on four shared cores, three times each:
+
+| It pauses, once it has read all there is | Payments a second | The sender's kernel time for each |
+| --- | --- | --- |
+| Never | 39,400, 33,300, 39,600 | 13 to 18 µs |
+| 5 ms | 43,500, 28,800, 39,600 | 14 to 23 µs |
+| 10 ms | 37,300, 32,500, 45,800 | 12 to 19 µs |
+| 20 ms | 61,200, 62,200, 67,900 | 7 to 8 µs |
+| 40 ms | 57,400, 63,600, 61,200 | 6 to 8 µs |
+
+So the follower pauses for 20 ms. A small receive buffer did not help reliably, and would cap the rate on a long link. The sender's own work is another 8 µs, so **one slot of PostgreSQL's gives about 2.5 times what its subscriber applies, and the aim of three is out of reach.** A second slot would decode the whole log again.
+
+**The proxy spread the sessions over the nodes,** which then traded the same leaves. Now a session with `session_replication_role = replica` belongs on the oldest node. Moving it only after its first transaction was too late, since the first eight batches took seconds.
+
+These runs had four cores, which builds were using too, and 160,000 or 240,000 payments. They show the proxy's gain. That of the pause showed only in the run that had cores to spare, where the source's sender was again the limit.
+
+| Payments applied a second | Before (76493723) | After |
+| --- | --- | --- |
+| By the proxy | 9,100, 5,200, 4,900 | 33,400, 34,500 |
+| By a list of nodes | 36,800, 32,800, 28,400 | 59,100, 30,600, 32,100 |
+| PostgreSQL's subscriber, in the same runs | 24,400, 21,300, 20,900 | 26,600, 24,100, 20,800 |
 
 One transaction of ten million rows took the follower to 36 MB of memory, in a development build.
 
