@@ -163,6 +163,7 @@ impl Server {
         let text = metrics::render(
             &Report::of(&self.state),
             self.state.lacks_room(),
+            self.state.current().map_or(0, |it| it.cache.shadows()),
             &self.state.engine.waits(),
             &mirrors,
             spread.as_ref(),

@@ -16,6 +16,7 @@ const SLOW: Duration = Duration::from_millis(64);
 pub(crate) fn render(
     report: &Report,
     lacks_room: bool,
+    shadows: usize,
     waits: &Waits,
     mirrors: &[Mirror],
     spread: Option<&Spread>,
@@ -24,6 +25,11 @@ pub(crate) fn render(
     let mut text = Exposition::default();
     figures(&mut text, report);
     text.figure("storage_full", "1 while storage refuses this node new blocks", lacks_room.into());
+    text.figure(
+        "standby_blocks",
+        "Cached blocks that it keeps to take over from another node",
+        shadows as u64,
+    );
     workers(&mut text);
     storage(&mut text, mirrors);
     spread.inspect(|spread| block_servers(&mut text, spread));

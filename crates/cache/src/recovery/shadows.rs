@@ -39,6 +39,8 @@ const MOST_LACKING: usize = 64 << 10;
 /// pause in the load or a trial leaves it unnamed for some seconds.
 const NAMED: Duration = Duration::from_secs(1);
 const KEPT: Duration = Duration::from_secs(30);
+/// A node whose own users have had to wait for room gives up its shadows, and makes none for this long.
+const AFTER_A_FULL_CACHE: Duration = Duration::from_secs(5);
 /// How many shadows a worker offers before it waits for their answers, which leaves room on the links.
 const OFFERED: usize = 1024;
 /// The blocks of an offer serve nobody while storage is asked about them, and one server may be away.
@@ -120,6 +122,7 @@ impl Cache {
             let mut understudy = Understudy::new(&self, host);
             let death = life.wait_for_view(|view| view.fences(host));
             select(pin!(death), pin!(understudy.follow())).await;
+            let was_full = self.0.occupancy.is_full();
             if life.view().fences(host) {
                 let retirement = life.wait_for_view(|view| view.has_retired(host));
                 select(pin!(retirement), pin!(understudy.inherit())).await;
@@ -131,7 +134,7 @@ impl Cache {
                     baton_host::yield_now().await;
                 }
             }
-            baton_host::sleep(PERIOD).await;
+            baton_host::sleep(if was_full { AFTER_A_FULL_CACHE } else { PERIOD }).await;
         }
     }
 

@@ -7,7 +7,7 @@ use baton_model::{BlockId, Version};
 use baton_simhost::{Machine, run, times_reached};
 use baton_testbed::BUCKETS;
 
-use crate::{Node, add, increment, lazy_cluster, on, recovered, stored_version};
+use crate::{BLOCK_SIZE, Node, add, increment, lazy_cluster, on, recovered, start, stored_version};
 
 /// A block whose bucket `node` masters.
 fn mastered_by(node: &Node) -> BlockId {
@@ -141,4 +141,41 @@ fn a_life_may_lose_buckets_before_it_has_started() {
             }
         });
     }
+}
+
+#[test]
+fn a_node_that_comes_back_amid_its_recovery_masters_nothing_until_it_has_had_time_to_start() {
+    run(6, async {
+        let (cluster, nodes) = lazy_cluster(3).await;
+        nodes[2].machine.kill();
+        let back = cluster.start_node(3, |_, _| ()).await;
+        let share =
+            || back.life.view().buckets.iter().filter(|it| it.master == back.life.id()).count();
+        assert_eq!(share(), 0);
+        baton_host::sleep(Duration::from_millis(400)).await;
+        assert_eq!(share(), BUCKETS / 3);
+    });
+}
+
+#[test]
+fn shadows_leave_a_node_half_of_its_cache_and_go_once_it_is_no_longer_the_successor() {
+    run(7, async {
+        const CAPACITY: usize = 256;
+        let capacity_bytes = Config::tiny(BLOCK_SIZE, CAPACITY).capacity_bytes;
+        let (_cluster, nodes) = start(Config { capacity_bytes, ..Config::default() }, 2).await;
+        for block in 0..220 {
+            add(&nodes[0], BlockId(block)).await;
+            add(&nodes[1], BlockId(1000 + block)).await;
+        }
+        let host = nodes[0].life.id();
+        for _ in 0..30 {
+            on(&nodes[1], async move |cache| cache.stand_by_for(host)).await;
+            baton_host::sleep(Duration::from_millis(100)).await;
+            assert!(nodes[1].cache.shadows() <= CAPACITY * 3 / 4);
+            assert!(nodes[1].cache.cached_blocks() < CAPACITY as u64);
+        }
+        assert!(nodes[1].cache.shadows() >= CAPACITY / 4, "{}", nodes[1].cache.shadows());
+        baton_host::sleep(Duration::from_secs(31)).await;
+        assert_eq!(nodes[1].cache.shadows(), 0);
+    });
 }

@@ -119,6 +119,24 @@ fn they_gather_though_they_share_no_row_go_straight_to_the_successor_and_part_wh
 }
 
 #[test]
+fn the_successor_inherits_their_leaf() {
+    tell(async |stage| {
+        let mut clients = neighbours(stage).await;
+        let mut added = keep_busy(&mut clients, (add, 2), millis(4000)).await;
+        let gathered = shares(&mut clients).await;
+        let host = gathered.iter().position(|&it| it == CLIENTS).expect("they have gathered");
+        let crash = async {
+            millis(200).await;
+            stage.nodes[host].machine.kill();
+            millis(500).await;
+        };
+        added += keep_busy(&mut clients, (add, 2), crash).await;
+        assert!(baton_simhost::times_reached("inheritance: a shadow is current") > 0);
+        assert_eq!(clients[0].value("SELECT sum(n) FROM counter").await, added.to_string());
+    });
+}
+
+#[test]
 fn they_stay_spread_if_they_share_nothing() {
     tell(async |stage| {
         let mut clients = neighbours(stage).await;
