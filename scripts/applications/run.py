@@ -37,7 +37,7 @@ class Result:
     rate: float
     # How much each counter rose. There are none if a node was killed.
     rises: Counters
-    # In milliseconds, the shortest first. They are kept only at a fixed rate or with a kill.
+    # In milliseconds, the shortest first. They are kept only at a fixed rate, or from a kill on.
     waits: list[float]
 
     def cell(self, base: "Result | None") -> str:
@@ -144,7 +144,7 @@ def measure(servers: Servers, target: str, folder: Path, options: argparse.Names
         since, left = time.time(), options.seconds - UNCOUNTED_SECONDS
         if kills:
             time.sleep(left / 2)
-            killed = servers.kill_busiest_node()
+            since, killed = time.time(), servers.kill_busiest_node()
         else:
             before = servers.counters()
             time.sleep(left - 0.3)

@@ -9,12 +9,13 @@ use std::task::Waker;
 
 use baton_locks::{Bucket, Copy, Effect, Miss, Roster, Ticket, Want};
 use baton_membership::Channel;
-use baton_model::{BlockId, BlockMap, BucketId, Damage, HashMap, Outage, Page};
+use baton_model::{BlockId, BlockMap, BucketId, Damage, HashMap, Outage};
 use baton_storage::{Error, Found};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use crate::recovery::Shadow;
 use crate::{Cache, Linger};
 
 pub(crate) struct Buckets {
@@ -51,7 +52,7 @@ pub(crate) struct Shard {
     pub wakers: HashMap<Ticket, Waker>,
     pub last_ticket: Ticket,
     /// See `recovery/shadows.rs`. They count as frames.
-    pub shadows: BlockMap<Page>,
+    pub shadows: BlockMap<Shadow>,
     /// What the node-wide totals last took from this bucket.
     counted: Counted,
 }

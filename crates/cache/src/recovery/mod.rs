@@ -30,6 +30,7 @@ use tokio::sync::{Notify, mpsc};
 
 use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
+pub(crate) use self::shadows::Shadow;
 use self::shadows::{Standby, Unvetted};
 use self::slices::Rations;
 use crate::buckets::{Counted, Shard};

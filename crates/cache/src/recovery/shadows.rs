@@ -30,9 +30,11 @@ use crate::buckets::Shard;
 
 /// How many blocks are read from storage in a period, and at a time. It is an eighth of that while the host is
 /// evicting, since most would then be read in vain.
-const READS: (usize, usize) = (512, 8);
+const READS: (usize, usize) = (512, 16);
 /// About how many of the host's blocks are listed in a period, from at most so many buckets.
 const LISTED: (usize, usize) = (2048, 128);
+/// A shadow that takes so many changes between two lists stays, whether or not it is listed.
+const HOT: u8 = 4;
 /// How many blocks may be waiting to be read.
 const MOST_LACKING: usize = 64 << 10;
 /// Blocks are read for this long after the node was last named. It keeps its shadows for longer, since a
@@ -58,6 +60,12 @@ pub(super) struct Standby {
     /// That host is dead, and the shadows have only changes that its log has kept.
     are_final: AtomicBool,
     pub answered: Notify,
+}
+
+pub(crate) struct Shadow {
+    page: Page,
+    /// How many changes it has taken since the host last listed its bucket.
+    changes: u8,
 }
 
 type Lists = Vec<(BucketId, Vec<BlockId>)>;
@@ -138,7 +146,7 @@ impl Cache {
         }
     }
 
-    fn take_shadows(&self, shard: &mut Shard) -> BlockMap<Page> {
+    fn take_shadows(&self, shard: &mut Shard) -> BlockMap<Shadow> {
         self.0.recovery.standby.count.fetch_sub(shard.shadows.len(), Relaxed);
         std::mem::take(&mut shard.shadows)
     }
@@ -150,7 +158,8 @@ impl Cache {
         if count == 0 || !self.0.recovery.standby.are_final.load(SeqCst) {
             return 0;
         }
-        let shadows = self.take_shadows(shard).extract_if(|_, _| true).map(|it| it.1).collect();
+        let shadows =
+            self.take_shadows(shard).extract_if(|_, _| true).map(|it| it.1.page).collect();
         shard.bucket.offer(shadows);
         count
     }
@@ -223,6 +232,7 @@ impl Understudy {
         let cache = self.cache.clone();
         let (life, standby) = (&cache.0.life, &cache.0.recovery.standby);
         while standby.named_within(KEPT) == Some(self.host) && !cache.0.occupancy.is_full() {
+            let next = baton_host::now() + PERIOD;
             self.followed = cache.0.recovery.logs.get(self.host);
             self.apply(&*self.followed.clone().growing.lock().await).await;
             let view = life.view();
@@ -234,7 +244,7 @@ impl Understudy {
                 self.compare_with_host(&view);
                 self.read_lacking().await;
             }
-            baton_host::sleep(PERIOD).await;
+            baton_host::sleep_until(next).await;
         }
     }
 
@@ -253,8 +263,9 @@ impl Understudy {
         for stretch in index.stretches_from(self.applied) {
             for change in stretch {
                 let has_it = self.cache.latch_block(change.block, |shard| {
-                    let Some(page) = shard.shadows.get_mut(&change.block) else { return false };
-                    advance(page, &change) || {
+                    let Some(shadow) = shard.shadows.get_mut(&change.block) else { return false };
+                    shadow.changes = shadow.changes.saturating_add(1);
+                    advance(&mut shadow.page, &change) || {
                         rare!("a shadow has missed another node's change");
                         shard.shadows.remove(&change.block);
                         count.fetch_sub(1, Relaxed);
@@ -279,8 +290,12 @@ impl Understudy {
             for (id, mut blocks) in lists {
                 blocks.sort_unstable();
                 cache.latch(id, |Shard { bucket, shadows, .. }| {
-                    dropped +=
-                        shadows.extract_if(|it, _| blocks.binary_search(it).is_err()).count();
+                    // A list that is cut short may lack the hottest blocks, since the host counts no uses.
+                    let is_spare = |block: &_, it: &mut Shadow| {
+                        std::mem::take(&mut it.changes) < HOT
+                            && blocks.binary_search(block).is_err()
+                    };
+                    dropped += shadows.extract_if(is_spare).count();
                     blocks.retain(|&it| !shadows.contains_key(&it) && bucket.mode(it).is_none());
                 });
                 for block in blocks {
@@ -313,6 +328,7 @@ impl Understudy {
         for (_, block) in &blocks {
             self.lacking.remove(block);
         }
+        blocks.sort_unstable();
         blocks.truncate(room);
         let read = |(_, block)| cache.0.life.storage().read_newest(block);
         let mut reads = stream::iter(blocks).map(read).buffer_unordered(READS.1);
@@ -326,7 +342,11 @@ impl Understudy {
             let changes = (!index.has_shed()).then(|| index.changes(page.id, page.version));
             let changes = Vec::from_iter(changes.into_iter().flatten());
             if changes.iter().rev().all(|change| advance(&mut page, change))
-                && cache.latch_block(page.id, |shard| shard.shadows.insert(page.id, page)).is_none()
+                && cache
+                    .latch_block(page.id, |shard| {
+                        shard.shadows.insert(page.id, Shadow { page, changes: 0 })
+                    })
+                    .is_none()
             {
                 cache.0.recovery.standby.count.fetch_add(1, Relaxed);
             }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use baton_cache::Config;
+use baton_cache::{Cache, Config};
 use baton_model::{BlockId, Version};
 use baton_simhost::{Machine, run, times_reached};
 use baton_testbed::BUCKETS;
+use futures::future::join_all;
 
 use crate::{BLOCK_SIZE, Node, add, increment, lazy_cluster, on, recovered, start, stored_version};
 
@@ -96,7 +97,7 @@ fn a_cold_start_merges_every_log() {
         }
         nodes.iter().for_each(|node| node.machine.kill());
         let restarts = (1..=3).map(|id| cluster.start_node(id, |_, _| ()));
-        let restarted = futures::future::join_all(restarts).await;
+        let restarted = join_all(restarts).await;
         assert_eq!(add(&restarted[1], BlockId(7)).await, 31);
     });
 }
@@ -177,5 +178,26 @@ fn shadows_leave_a_node_half_of_its_cache_and_go_once_it_is_no_longer_the_succes
         assert!(nodes[1].cache.shadows() >= CAPACITY / 4, "{}", nodes[1].cache.shadows());
         baton_host::sleep(Duration::from_secs(31)).await;
         assert_eq!(nodes[1].cache.shadows(), 0);
+    });
+}
+
+#[test]
+fn a_successor_with_too_little_room_keeps_the_hottest_blocks() {
+    run(8, async {
+        let (mut cluster, hosts) = lazy_cluster(1).await;
+        cluster.config.capacity_bytes = Config::tiny(BLOCK_SIZE, 4096).capacity_bytes;
+        let (successor, host) = (cluster.start_node(2, |_, _| ()).await, hosts[0].life.id());
+        let hot = || (500..510).map(BlockId);
+        join_all((0..12_000).map(|block| add(&hosts[0], BlockId(block)))).await;
+        let end = baton_host::now() + Duration::from_secs(3);
+        while baton_host::now() < end {
+            on(&successor, async move |cache| cache.stand_by_for(host)).await;
+            join_all(hot().map(|block| add(&hosts[0], block))).await;
+            baton_host::sleep(Duration::from_millis(5)).await;
+        }
+        hosts[0].machine.kill();
+        baton_host::sleep(Duration::from_millis(200)).await;
+        let at_hand = async move |cache: Cache| hot().filter_map(|it| cache.try_read(it)).count();
+        assert_eq!(on(&successor, at_hand).await, 10);
     });
 }
