@@ -76,4 +76,4 @@ On six small nodes with 360 connections, 40 ms were added to all that one node s
 | 0.8.0, one node behind the proxy | 10.5 (10.1 to 11.4) | 8.0 (7.8 to 8.0) | 15.4 (14.7 to 16.2) | 10.9 (10.9 to 11.7) | 41 (40 to 42) |
 | New, the same | 11.7 (10.9 to 11.7) | 7.8 (7.3 to 8.1) | 14.8 (13.5 to 15.1) | 12.4 (12.2 to 12.9) | 42 (38 to 42) |
 
-**The pause is worse.** The longest wait after the kill was 284, 162 and 297 ms, against 0.8.0's 203, 153 and 79.
+**The pause is worse.** The longest wait after the kill was 284, 162 and 297 ms, against 0.8.0's 203, 153 and 79. [A warm successor](warm-successor.md) has since mended that.
