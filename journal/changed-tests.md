@@ -618,3 +618,9 @@ Since [guests take no advisory locks](bugs/second-run-meets-its-own-lock.md), `u
 `--workload archived --full-disks` was once stuck filling the disks, and seed 26 did so again at 72babbe9, alone among 60. The ballast also keeps the room that the staging file will grow into, and is resized only by a reservation. That run had made none for long, so its first on the full disk rightly cut the ballast by 5.5 MiB. The inserts then went on at 75 ms each, and had used 2.3 MiB when the time ran out.
 
 So the disk was not full, as with [the spare segments](#the-two-that-were-loosened-just-before-080). The test now takes that room away too, whenever the journal, the ballast and the staging file together shrink by more than one piece of the ballast. Its limits and seeds are the same. This has had no second reader.
+
+## With trunks
+
+`Stage::lose_replies` held every byte from a node to its proxy, so that a request ran and its reply was lost. On [a trunk](trunks.md), a request of over 32 KiB arrives only as credit comes back, so three tests' requests never ran, and rightly got `40001` or a second run. For long requests it now lets credit through, and holds a trunk from its first frame of anything else. A second reader found an earlier version looser, since that went by the size of writes. This one has had no second reader.
+
+The test of spare connections now runs at the level before, where they still serve. `gathering.rs` requires the successor's trunks where it required its spares. The test of the proxy's files requires room for 18,000 sessions of one file, where it required 9,000 of two.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_continuity::{CREDIT_BYTES, Frame};
 use baton_host::{listen, sleep, timeout};
 use baton_model::NodeId;
 use baton_node::{AuditEntry, AuditLog};
@@ -110,6 +111,22 @@ pub async fn millis(count: u64) {
 
 pub async fn within<T>(millis: u64, work: impl Future<Output = T>) -> T {
     timeout(Duration::from_millis(millis), work).await.expect("it is in time")
+}
+
+/// Whether a write has nothing but frames of credit and answers to pings. The first may be the rest of one,
+/// if an earlier write was cut short, but then it is shorter than any frame of data.
+fn is_free_of_data(bytes: &[u8]) -> bool {
+    const LONGEST_REST: usize = 12;
+    let is_whole = |mut rest: &[u8]| {
+        while let [b'!', 0, 0, 0, length @ 4..=u8::MAX, after @ ..] = rest
+            && let Some((body, next)) = after.split_at_checked(usize::from(*length) - 4)
+            && let Some(Frame::Credit { .. } | Frame::Pong) = baton_continuity::decode(body)
+        {
+            rest = next;
+        }
+        rest.is_empty()
+    };
+    (0..=LONGEST_REST.min(bytes.len())).any(|start| is_whole(&bytes[start..]))
 }
 
 impl Process {
@@ -232,15 +249,11 @@ impl Stage {
         client: &mut Raw,
         bytes: &[u8],
     ) {
-        // Long requests arrive only as credit comes back, which takes shorter writes than any note.
-        let needs_credit = link.from == node && bytes.len() > baton_continuity::CREDIT_BYTES / 2;
-        if needs_credit {
-            link.hold_large_writes(48)
-        } else {
-            link.hold()
+        // Long requests arrive only as a trunk's credit comes back, so that alone gets through.
+        match link.from == node && bytes.len() > CREDIT_BYTES / 2 {
+            true => link.hold_writes_that(|bytes| !is_free_of_data(bytes)),
+            false => link.hold(),
         }
-        let losses = || baton_simhost::times_reached("proxy: a node is lost with requests");
-        let before = losses();
         let kill = async {
             millis(100).await;
             link.reset_connections();
@@ -248,10 +261,6 @@ impl Stage {
             link.heal();
         };
         futures::join!(client.send(bytes), kill);
-        while needs_credit && losses() == before {
-            // The story is stuck if the replies have slipped through.
-            millis(1).await;
-        }
     }
 
     pub async fn invoices(&self) -> String {

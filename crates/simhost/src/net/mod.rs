@@ -52,6 +52,8 @@ struct LinkState {
     resent_one_in: u32,
     /// A connection is held from its first write of this many bytes.
     held_from: Option<usize>,
+    /// Or from its first write that passes this test.
+    held_if: Option<fn(&[u8]) -> bool>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -110,6 +112,11 @@ impl Link {
     /// Holds each connection that makes a write of at least `bytes`, and lets the others be.
     pub fn hold_large_writes(self, bytes: usize) {
         self.change(|state| state.held_from = Some(bytes));
+    }
+
+    /// The same for each connection that writes bytes which pass `test`.
+    pub fn hold_writes_that(self, test: fn(&[u8]) -> bool) {
+        self.change(|state| state.held_if = Some(test));
     }
 
     pub fn set_delay(self, delay: Delay) {

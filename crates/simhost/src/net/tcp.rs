@@ -15,8 +15,8 @@ use baton_host::platform::{Listener, Stream};
 use baton_host::{Instant, Silence};
 use tokio::io::ReadBuf;
 
-use super::Link;
 use super::ports::Binding;
+use super::{Link, LinkState};
 use crate::machine::Machine;
 use crate::timeline::Event;
 use crate::world::{self, World};
@@ -147,7 +147,8 @@ impl World {
 
     pub fn deliver_segments(&mut self, id: EndId) {
         let link = self.link_into(id);
-        self.end(id).singled_out &= self.network.link(link).held_from.is_some();
+        let LinkState { held_from, held_if, .. } = *self.network.link(link);
+        self.end(id).singled_out &= held_from.is_some() || held_if.is_some();
         if !self.carries(link) || self.end(id).singled_out {
             return self.end(id).blocked = true;
         }
@@ -360,8 +361,10 @@ impl Stream for Socket {
                 0 => return Err(ErrorKind::WouldBlock.into()),
                 room => world.portion(room.min(bytes.len())),
             };
-            let held_from = world.network.link(world.link_into(self.0.other())).held_from;
-            world.end(self.0.other()).singled_out |= held_from.is_some_and(|n| bytes.len() >= n);
+            let link = *world.network.link(world.link_into(self.0.other()));
+            world.end(self.0.other()).singled_out |=
+                link.held_from.is_some_and(|n| bytes.len() >= n)
+                    || link.held_if.is_some_and(|test| test(bytes));
             world.record(&bytes[..count]);
             world.end(self.0.other()).bytes.extend(&bytes[..count]);
             world.send(self.0, Segment::Data(count));
