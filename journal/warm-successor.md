@@ -64,6 +64,21 @@ successor passes the offered rate at 60 to 100 ms. The ceiling was 25.4 to 30.7 
 
 The second row's host had more dirty blocks than its successor had room for, so its lists may have left out the hottest. Shadows that keep changing now stay.
 
+## With the other changes of its time
+
+These are of `499bbef0` with the last change above, so with trunks and the new rules for trials. The machine's host took up to a ninth of its processors' time in these runs, and far more for some seconds.
+
+| | A second | The longest wait after the kill | 0.8.0 at that rate |
+| --- | --- | --- | --- |
+| Pipelines | 20,222 and 20,925 | 124 and 179 ms | 827 ms, and 413 before the kill |
+| Statement by statement | 10,022 and 3,621 | 158 and 152 ms | |
+| Function | 15,823 | 90 ms | |
+
+Each had its full rate in the second after the kill's. Other runs there say nothing of the pause, since the machine no longer carried their rate. Statement by statement, clients were 1.3 s behind before the kill and 3.5 s after it, and 3.6 and 5.1 s
+in 0.8.0. With the small cache it was 1.9 and 3.2 s. `ledger` and `checkout` fell 3.6 and 13 s behind.
+
+On a quiet machine, `5ce8fd61` had waits of 553 ms on `ledger` at 6,000 a second, and 295 ms on `checkout` at 4,200. But the runner then also counted the seconds in which sessions gather, and now counts from the kill.
+
 ## What is left
 
 - **The 30 ms after the scan.** A first transaction misses several blocks in a row, and each offer probably queues behind the bulk of the others. A smaller window was not measured.
