@@ -152,6 +152,13 @@ impl Writer<'_> {
                     looks += 1;
                     offer.try_now().await.or_sql()?
                 }
+                // That would widen a committed version in place, unknown to a round that has read the row already.
+                Err(Refusal::Unfit)
+                    if records_updates(table)
+                        && !baton_host::planted!("feed-rule-8-row-is-widened-unseen") =>
+                {
+                    break;
+                }
                 Err(Refusal::Unfit) if is_reservable && offer.defaults.is_none() => {
                     let lasting = match baton_host::planted!("row-takes-an-uncommitted-default") {
                         true => Some(table.clone()),

@@ -82,7 +82,7 @@ fn an_addition_is_spelled_by_its_table_as_it_then_was() {
             ),
             ("ALTER TABLE t DROP at, REPLICA IDENTITY FULL; $", "t(*id,*n) t:1|1.00>1|2.00", 1),
             ("ALTER TABLE t REPLICA IDENTITY DEFAULT, ADD m int DEFAULT 5", "", 0),
-            ("UPDATE t SET n = n + 1, m = m + 1 WHERE id = 1", "t(*id,n,m) t:>1|3.00|6", 1),
+            ("UPDATE t SET n = n + 1, m = m + 1 WHERE id = 1", "t(*id,n,m) t:>1|3.00|6", 0),
             (
                 "$; UPDATE t SET m = 0 WHERE id = 1; $",
                 "t(*id,n,m) t:>1|4.00|6 t:>1|4.00|0 t:>1|5.00|0",
@@ -110,6 +110,21 @@ fn an_addition_is_spelled_by_its_table_as_it_then_was() {
             assert_eq!(drain(&node).await.trim_matches(['{', '}', ' ']), stream, "{sql}");
         }
     });
+}
+
+#[test]
+fn a_row_that_is_older_than_its_column_gets_that_by_an_update() {
+    const BOTH: &str = "UPDATE t SET n = n + 1, m = m + 1 WHERE id = 1";
+    let stream = |bug| {
+        with_bug(bug, async {
+            in_one_round(&["ALTER TABLE t ADD m int DEFAULT 5", &add(1), BOTH, BOTH]).await
+        })
+    };
+    assert_eq!(
+        stream(None),
+        "{ t(*id,n,name,m) t:>1|1.00|a|5 } { t:>1|2.00|a|6 } { t:>1|3.00|a|7 }"
+    );
+    assert_eq!(stream(Some("feed-rule-8-row-is-widened-unseen")), "ERROR:  55000");
 }
 
 #[test]
