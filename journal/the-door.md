@@ -44,7 +44,7 @@ The bound on log-ins is what matters: in the simulator's storm, nothing is paid 
 
 **The great storm misses its limit.** The rate falls to 100 a second and comes back slowly, so 20 s after the surge some clients are still 22 s behind. Most clients give up within four seconds, and their attempts then take 14,000 packets a second. Through a proxy, with 128 on any full link, the rate fell to 1,000 for 8 s although the links had room, and a node was evicted. That was not traced.
 
-A short queue in the kernel would drop their first packets at no cost, but cancels and operators' log-ins with them. Trunks from the proxy would take those packets off the nodes altogether.
+A short queue in the kernel would drop their first packets at no cost, but cancels and operators' log-ins with them. [Trunks](trunks.md#the-great-storm) have since taken those packets off the nodes for a proxy's clients.
 
 **A flood from idle outruns the door,** because the probes that show a queue stand in it. In the simulator, 1,700 clients that began within a second on unpaced links of 1,500 packets a second kept a log-in out for over 3 s. So did 1,200 whose payments took four round trips, on paced links.
 

@@ -23,7 +23,7 @@ These were reasoned, and not timed against each other.
 
 ## How many trunks, and who reads them
 
-`scripts/applications` ran `api` through a proxy of eight threads to one node of twelve, over loopback, on a 32-core AMD EPYC with no other work. Each figure is one run of 3 s, in thousands of transactions a second. One program played all parts, by switches that only the commits of these trials have. Packets include the 4 or 5 of the client and storage.
+The applications' `api` ran through a proxy of eight threads to one node of twelve, over loopback, on a 32-core AMD EPYC with no other work. Each figure is one run of 3 s, in thousands of transactions a second. One program played all parts, by switches that only `98bdb799` and `60494062` have. Packets include the 4 or 5 of the client and storage.
 
 | | 72 clients | Packets for each | 600 clients | Packets for each |
 | --- | --- | --- | --- | --- |
@@ -40,4 +40,55 @@ These were reasoned, and not timed against each other.
 
 **Two wrong guesses.** A trunk for each pair of workers seemed natural, but 72 clients on 77 trunks share nothing, and only pay for the frames. And the first worker, which has no sessions, seemed the quickest reader, but it has every commit and tick to see to.
 
-So a small cluster gets about one trunk for each of a node's workers, and from nine nodes on a proxy's worker has one for each node. With 72 clients that is no faster than before, within the noise, and with 600 it is 2 to 15% faster. The proxy's time for each transaction fell from 108 to 114 µs to 97 to 103, and from 73 to 58 to 64. The node's hardly changed. So trunks don't cure what `api` loses to the proxy, which is the hop itself: direct, the first machine made 45,000.
+A third machine, whose host took much more time, gave 30.5 and 27.4 without trunks and 35.4 and 27.8 with them, and for 600 clients 44.0 and 42.5 against 48.9 and 40.1. Its first round was too disturbed to count. On three nodes there, `checkout` made 4,450 and 4,760 a second against 4,630 and 3,860, and `wholesale` 4,780 and 7,030 against 7,830 and 7,840. Those show no more than the noise.
+
+So a small cluster gets about one trunk for each of a node's workers, and from nine nodes on a proxy's worker has one for each node. With 72 clients that is no faster than before, within the noise, and with 600 it was 2 to 15% faster on the second machine. There the proxy's time for each transaction fell from 108 to 114 µs to 97 to 103, and from 73 to 58 to 64. The node's hardly changed. So trunks don't cure what `api` loses to the proxy, which is the hop itself: direct, the first machine made 45,000.
+
+## Where packets are the limit
+
+These ran flat out through a proxy on [the rig](pace-by-congestion.md), whose six nodes send 4,000 packets a second each. There were 360 clients, and each figure is one run of 4 s. The books were correct.
+
+| | A second | The proxy's packets for each | The nodes' to it | The proxy's µs | The nodes' µs |
+| --- | --- | --- | --- | --- | --- |
+| A connection for each session | 3,420 | 1.02 | 2.02 | 56 | 904 |
+| Trunks with no pace | 4,410; 4,480 | 0.53 | 0.60 | 47 | 710 |
+| **Trunks** | 4,350; 4,350 | 0.26 | 0.28 | 45 | 725 |
+| *The proxy sends at most 1,500 packets a second* | | | | | |
+| A connection for each session | 1,390; 1,390 | 1.08 | 1.91 | 81 | 1,150 |
+| **Trunks** | 4,410 | 0.22 | 0.23 | 44 | 724 |
+
+The pace by itself halves the trunks' packets, and costs 2% of the rate while the proxy's link has room. It stays for the proxy whose link has none. It was not run where a node's processor is what delays the pings.
+
+## What it costs
+
+| | Without | With trunks |
+| --- | --- | --- |
+| The longest wait when the node with all 96 sessions is killed, at 9,000 a second statement by statement | 114; 77; 95 ms | 81; 79; 122 ms |
+| A lone client's `SELECT 1` over loopback, in nine runs | 193 µs, from 171 to 242 | 211 µs, from 174 to 254 |
+
+At first the lone client lost about 100 µs. The proxy's watch counted as a session of the worker that read the first trunk, so the session went to another, and each request woke two threads. The figure fell once that was mended. An earlier guess, that a timer on the reader's worker was the cause, gained nothing that showed.
+
+Before the successor was [kept warm](warm-successor.md), two kills with trunks had waits of 313 and 331 ms, against 136 to 186 without. But each run was offered 70% of its own ceiling, which was 11,400 a second against 7,200 to 9,500.
+
+Sessions now share a trunk's fate. One lost packet delays them all until it is sent again, and after a cut from every node they all wait for TCP's back-off, idle ones too. A session's own `tcp_keepalives_` settings reach its client's connection, but not the trunk.
+
+## The great storm
+
+Through a proxy, [the great storm](the-door.md) now holds, in one run, and in four more with the door changed as below. The clients had caught up 6 s after the surge, and no node was evicted. Without trunks the same program held too, but took 14 s. Direct clients were not run.
+
+With half the clients and packets, and cores that were full, it did not recover in 20 s. In a second such run, 1,300 of the 2,000 clients were waiting to log in, and their number fell by 15 to 40 a second. `baton bench` keeps a connection that has timed out until it has the next, so the nodes never saw those sessions leave. Since a channel's log-in takes few packets, the node's door was then widened for channels, and also opened altogether. With cores to spare neither changed anything, so the door is as it was.
+
+## 50,000 connections
+
+One machine held 50,004, through three proxies of two threads and five nodes of two, without TLS. It took three proxies because a process could open only 20,000 files there. Each connection inserted a row, a node was killed, and each inserted another. All 100,008 were stored, under 50,004 process IDs.
+
+| Resident memory for each | In the proxies | In the nodes |
+| --- | --- | --- |
+| Logged in | 9.0 KiB | 25.6 KiB |
+| After its first insert | 9.2 KiB | 30.5 KiB |
+
+The kernel's memory for the sockets is not counted. It had about 200 besides the two for each client, where it would have had 100,000.
+
+## Not built
+
+The proxy doesn't answer a lone `BEGIN`. An earlier trial put that at 3 ms of a payment's 33, on round trips of 2.5 ms.
