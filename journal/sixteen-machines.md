@@ -62,3 +62,32 @@ The question is the same, on machines that are first checked for stolen cores. I
 - At 30,000 behind proxies, through one kill, two nodes and a client machine were starved. The p99 was 8.3 s, and the longest wait 18 s.
 
 The new program's books were correct after all its runs.
+
+## The third run
+
+The question was whether trunks, [sparing slow nodes](laggards.md) and the cheaper path end those waits. *Before* is `76493723`, and *after* is `121b25f9` without the six commits from `9dac2500` to `d52f87b6`. They took turns on fresh machines, of which up to five of the sixteen nodes had lost three cores or more in a sample.
+
+| 30,000 a second behind proxies, through a kill and a restart | After: p50, p99, longest | Before |
+| --- | --- | --- |
+| First pair, of which 30 s count | 149 ms, 0.90 s, 2.6 s | 311 ms, 4.8 s, 10.6 s |
+| Second, 25 s | 281 ms, 2.4 s, 7.9 s | 251 ms, 3.6 s, 8.0 s |
+| Third, 25 s | 150 ms, 1.3 s, 4.8 s | 313 ms, 3.5 s, 9.4 s |
+
+Their first 15 s, which don't count, had waits of up to 3.0 s after, and 6.0 s before. In the second pair, one client machine's median was twice the whole's.
+
+| One run each | After | Before | The skeleton, with 7,200 connections and blocks of 8 KiB |
+| --- | --- | --- | --- |
+| Flat out behind proxies | 47,100 | 46,800 | |
+| Packets a second into two of the proxies' machines then | 4,400 and 7,400 | 42,000 and 42,500 | |
+| Flat out, direct | 50,200 | 55,700 | 85,900 |
+| Offered 30,000: p50 and p99 | See above | See above | 39 and 195 ms |
+| Offered 60,000 | 57,200 served, with a p99 of 11 s, and 17 s at worst | | 42 and 176 ms |
+
+**The target of 60,000 a second is missed.** These machines gave the skeleton about half of the 159,000 that it had made on others, and Baton makes 0.55 to 0.7 of the skeleton. So 60,000 is at or past its ceiling here. The skeleton's median is also a quarter of Baton's, and that chain of round trips has not been shortened.
+
+- **The waits at a fixed rate fell,** to a third in the median of the p99s. The changes were not timed apart.
+- **The ceiling did not rise.** Sparing takes up to a third of the nodes out of service, which may have cancelled what trunks gain. That was not tested.
+- Starved nodes were found, and then ran nothing. Two were also evicted.
+- The convoy of the second run did not come again in the six loads of the new program, which is too few to tell.
+
+The new program's books were correct after all its runs. Two terabytes were not run, since the cached target is not near.

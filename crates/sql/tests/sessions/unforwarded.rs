@@ -49,6 +49,15 @@ fn advisory_locks_stay_with_the_session() {
                 stage.after_a_payment(&format!("SELECT pg_{lock}(7)")).await;
             assert!(answer.ends_with("SELECT 1") && !is_forwarded, "{lock}: {answer}");
         }
+        let both = "SELECT pg_try_advisory_lock(7), pg_advisory_unlock(7)";
+        assert_eq!(stage.home.ask(both).await, "t|t, SELECT 1");
+
+        let (mut holder, committed) = (stage.origin_node.connect().await, errands_committed());
+        holder.run("BEGIN; SELECT pg_advisory_xact_lock(7)").await;
+        stage.origin.start_waiting(&format!("SELECT pg_advisory_xact_lock(7); {PAY}")).await;
+        holder.run("COMMIT").await;
+        assert_eq!(stage.origin.answer().await, ", SELECT 1, UPDATE 1");
+        assert_eq!(errands_committed(), committed);
     });
 }
 
