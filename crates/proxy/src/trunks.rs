@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromProxy, Hello};
-use baton_host::{rare, timeout};
+use baton_host::{planted, rare, timeout};
 use baton_membership::Congestion;
 use baton_pgwire::{Certificate, Pacer, Trunk};
 use futures::future::select;
@@ -24,6 +24,8 @@ use crate::trust::Trust;
 /// by another. In a large one those would have too little traffic to share packets, so a worker keeps to so many
 /// in all, or to one for each node (journal/trunks.md).
 const TRUNKS_A_WORKER: usize = 16;
+/// Its node gives a trunk up after as long. TCP would go on sending for a quarter of an hour.
+const LONGEST_IGNORED_SECONDS: u32 = 30;
 
 #[derive(Default)]
 pub struct Trunks {
@@ -177,15 +179,15 @@ async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::
     let (trunk, intake) = Trunk::new(socket, streams, shared.loans.clone(), Some(pacer));
     rare!("proxy: a trunk is made");
     let line = Line { trunk: trunk.clone(), is_verified, trust, certificate };
-    // Those who have yet to hear from the node get as long as a new connection would. Sessions stay, since a
-    // cut may heal.
+    // Those who have yet to hear from the node get as long as a new connection would. Sessions stay for
+    // longer, since a cut may heal.
     trunk.mind(|trunk, ignored_seconds| {
         if u64::from(ignored_seconds) >= PATIENCE.as_secs() {
             rare!("proxy: a trunk is ignored");
             trunk.retire();
             trunk.close_unanswered();
         }
-        true
+        ignored_seconds < LONGEST_IGNORED_SECONDS || planted!("proxy-keeps-a-dead-trunk")
     });
     baton_host::spawn_on(worker, async move || {
         let unneeded = async {

@@ -146,6 +146,22 @@ fn a_trunk_that_alone_gets_nothing_through_keeps_no_client_from_logging_in() {
 }
 
 #[test]
+fn a_trunk_that_alone_gets_nothing_through_gives_its_sessions_up_in_time() {
+    tell_against(&["proxy-keeps-a-dead-trunk"], async |stage| {
+        let mut client = stage.client().await;
+        let link = stage.proxy.machine.link_to(stage.node_of(&mut client).await);
+        link.hold_large_writes(1);
+        client.send(&query("INSERT INTO paid VALUES (1)")).await;
+        millis(100).await;
+        link.hold_large_writes(usize::MAX);
+        assert_eq!(within(35_000, client.replies()).await, "C Z(I)");
+        baton_simhost::heal_network();
+        millis(1000).await;
+        assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+#[test]
 fn a_proxy_and_nodes_of_different_releases_do_without_trunks() {
     for (proxy, nodes) in [(0, -1), (-1, 0)] {
         tell_at_the_level_before(async move |stage| {
