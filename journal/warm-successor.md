@@ -77,7 +77,21 @@ These are of `499bbef0` with the last change above, so with trunks and the new r
 Each had its full rate in the second after the kill's. Other runs there say nothing of the pause, since the machine no longer carried their rate. Statement by statement, clients were 1.3 s behind before the kill and 3.5 s after it, and 3.6 and 5.1 s
 in 0.8.0. With the small cache it was 1.9 and 3.2 s. `ledger` and `checkout` fell 3.6 and 13 s behind.
 
-On a quiet machine, `5ce8fd61` had waits of 553 ms on `ledger` at 6,000 a second, and 295 ms on `checkout` at 4,200. But the runner then also counted the seconds in which sessions gather, and now counts from the kill.
+The same program then ran once more in each shape, on a quiet machine.
+
+| | A second | The longest wait after the kill | 0.8.0 at that rate |
+| --- | --- | --- | --- |
+| Statement by statement | 10,169 | 80 ms | 252 ms |
+| Pipelines, which had stayed spread | 19,736 | 160 ms | 181 ms |
+| Pipelines, with 8 million accounts and a cache of 512 MiB | 17,332 | 93 ms | |
+| `ledger` | 5,000 | 65 ms | |
+| `checkout` | 4,200 | **1,321 ms** | |
+
+The applications' ceilings with six threads were not measured, and the machine was briefly starved during one of their runs. **`checkout`'s wait was not traced.** In a later run on a crowded machine its sessions stayed spread, and 0.8.0's spread nodes made only 2,600 a second.
+
+Flat out, the function made 26.0 and 26.3 thousand a second, against 0.8.0's 27.6 and 27.7. With `--spread-sessions` it made 27.3 and 27.8, so the policy's choice costs the 5%.
+
+Earlier, on a quiet machine, `5ce8fd61` had waits of 553 ms on `ledger` at 6,000 a second, and 295 ms on `checkout` at 4,200. But the runner then also counted the seconds in which sessions gather, and now counts from the kill.
 
 ## What is left
 
