@@ -624,3 +624,7 @@ So the disk was not full, as with [the spare segments](#the-two-that-were-loosen
 `Stage::lose_replies` held every byte from a node to its proxy, so that a request ran and its reply was lost. On [a trunk](trunks.md), a request of over 32 KiB arrives only as credit comes back, so three tests' requests never ran, and rightly got `40001` or a second run. For long requests it now lets credit through, and holds a trunk from its first frame of anything else. A second reader found an earlier version looser, since that went by the size of writes. This one has had no second reader.
 
 The test of spare connections now runs at the level before, where they still serve. `gathering.rs` requires the successor's trunks where it required its spares. The test of the proxy's files requires room for 18,000 sessions of one file, where it required 9,000 of two.
+
+## A look-up beside a frozen node
+
+`a_look_up_waits_for_a_frozen_node_to_be_fenced` required `57P01` of a commit that lost, since only that code had occurred. Once the cheaper path had changed the timing, one round gave `40001`. There the node woke, read the waiting `baton_outcome` question, aborted the transaction as it must, and refused the commit before it had learnt of its eviction. Guarantee 7 allows both codes, so the test was wrong. It now accepts `40001` only in a run in which a question is shown to have aborted a running transaction, and otherwise still requires `57P01`. Its seeds, its timing and its check of the outcome are unchanged.

@@ -8,7 +8,7 @@ use baton_host::{sleep, spawn_task};
 use baton_sim::history::{AttemptId, Ending, Outcome};
 use baton_sim::sql::{self, Session, Statement};
 use baton_sim::{Scenario, Stack};
-use baton_simhost::Machine;
+use baton_simhost::{Machine, times_reached};
 
 use crate::stage::*;
 
@@ -45,7 +45,8 @@ fn race_the_commit(race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + C
     race_the_commit_with("40001", race);
 }
 
-/// `in_block` is the one error that a commit may get whose block has already been given its ID.
+/// `in_block` is the one error that a commit may get whose block has already been given its ID, unless the
+/// question has aborted that block.
 fn race_the_commit_with(
     in_block: &'static str,
     race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + Copy + 'static,
@@ -67,10 +68,13 @@ fn race_the_commit_with(
                 let outcome = race(stage, asker, id).await;
                 commits.update(|commits| commits + u32::from(outcome == Outcome::Committed));
                 if let Some(code) = commit.await.as_ref().err().and_then(sql::Failure::code) {
-                    assert_eq!(
-                        code,
-                        if matches!(source, Id::Current) { in_block } else { "40001" }
-                    );
+                    // A node that wakes may read the question, and then the commit, before it learns of its end.
+                    let was_asked =
+                        times_reached("outcome: a question aborts a running transaction") > 0;
+                    let is_in_block = matches!(source, Id::Current);
+                    if !(was_asked && code == "40001") {
+                        assert_eq!(code, if is_in_block { in_block } else { "40001" });
+                    }
                     assert_eq!(outcome, Outcome::Aborted);
                 }
             });

@@ -139,6 +139,9 @@ impl NodeState {
                 session.is_none_or(|session| session.user.load(Ordering::Relaxed) == user)
             };
             while matches!(inquiry, Inquiry::Decide(user) if user.is_none_or(is_by)) {
+                if matches!(writer.phase(), Phase::Running) {
+                    baton_host::rare!("outcome: a question aborts a running transaction");
+                }
                 self.writers.abort(&writer);
                 if !matches!(writer.phase(), Phase::Away | Phase::Running) {
                     break;
