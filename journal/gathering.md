@@ -77,3 +77,23 @@ On six small nodes with 360 connections, 40 ms were added to all that one node s
 | New, the same | 11.7 (10.9 to 11.7) | 7.8 (7.3 to 8.1) | 14.8 (13.5 to 15.1) | 12.4 (12.2 to 12.9) | 42 (38 to 42) |
 
 **The pause is worse.** The longest wait after the kill was 284, 162 and 297 ms, against 0.8.0's 203, 153 and 79. [A warm successor](warm-successor.md) has since mended that.
+
+## With territories, trunks, shadows and the cheaper path
+
+`e904622e` and 0.8.0 took turns three times in the same way. Cells have the median and the range, in thousands a second, and the data was right in all runs. `direct` is from `scripts/applications/run.py` with six threads.
+
+| | `ledger` | `checkout` | `parcels` | `wholesale` | `api` |
+| --- | --- | --- | --- | --- | --- |
+| PostgreSQL 18 | 8.0 (7.6 to 8.2) | 10.1 (10.1 to 10.5) | 17.4 (17.0 to 18.8) | 13.8 (13.7 to 14.6) | 87 (87 to 91) |
+| 0.8.0, three nodes behind the proxy | 2.3 (2.2 to 2.4) | 2.7 (2.5 to 2.9) | 6.7 (6.3 to 6.9) | 6.7 (6.6 to 7.0) | 23 (23 to 24) |
+| New, the same | 11.9 (11.9 to 12.1) | 7.4 (7.4 to 7.6) | 14.3 (14.3 to 14.5) | 12.4 (12.0 to 12.5) | 42 (42 to 43) |
+| 0.8.0, one node behind the proxy | 10.1 (9.6 to 11.1) | 7.7 (7.3 to 7.8) | 15.7 (15.4 to 15.9) | 10.9 (10.9 to 11.2) | 41 (39 to 42) |
+| New, the same | 12.5 (12.3 to 14.1) | 8.0 (7.9 to 8.2) | 15.6 (15.1 to 15.6) | 13.1 (12.8 to 13.3) | 45 (44 to 46) |
+| New with two threads, three nodes | 3.7 (3.5 to 3.8) | 2.5 (2.5 to 2.7) | 5.4 (5.1 to 5.6) | 6.2 (5.8 to 6.5) | 17.7 (17.4 to 19.1) |
+| The same, one node | 3.9 (3.8 to 4.2) | 2.5 (2.3 to 2.5) | 4.5 (4.5 to 4.8) | 3.7 (3.5 to 3.9) | 12.5 (12.3 to 12.5) |
+| 0.8.0, `direct` | 2.9 (2.3 to 3.2) | 3.7 (2.5 to 3.8) | 9.6 (7.9 to 10.3) | 5.4 (4.9 to 6.0) | 33 (30 to 34) |
+| New, `direct` | 8.0 (7.7 to 8.1) | 4.8 (4.4 to 4.9) | 10.1 (8.1 to 10.2) | 11.4 (11.0 to 11.7) | 43 (43 to 46) |
+
+The longest wait after the kill was 98, 98 and 76 ms, against 0.8.0's 264, 132 and 85 at a lower rate. So the pause is no longer worse, and three runs don't show it to be better.
+
+Ferrowing's direct pipelines made 26.4 to 27.4 thousand with 64 connections, against 21.8 to 26.1. Two of those three runs had a wait of 71 ms with no fault, where 0.8.0's longest was 18. That was not traced.

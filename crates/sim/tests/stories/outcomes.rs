@@ -54,7 +54,9 @@ fn race_the_commit_with(
     const LEAD: Duration = Duration::from_micros(800);
     for source in [Id::Current, Id::Next] {
         let (commits, mut rounds) = (Rc::new(Cell::new(0)), 0);
+        let refusals = Rc::new(Cell::new(0));
         while commits.get() < 4 {
+            let refusals = refusals.clone();
             let (commits, delay) = (commits.clone(), Duration::from_micros(200) * rounds);
             println!("{source:?} ID, round {rounds}");
             tell_once(Scenario::story(Stack::Sql, 3, rounds.into()), async move |stage| {
@@ -72,6 +74,7 @@ fn race_the_commit_with(
                     let was_asked =
                         times_reached("outcome: a question aborts a running transaction") > 0;
                     let is_in_block = matches!(source, Id::Current);
+                    refusals.update(|it| it + u32::from(code == in_block));
                     if !(was_asked && code == "40001") {
                         assert_eq!(code, if is_in_block { in_block } else { "40001" });
                     }
@@ -81,6 +84,9 @@ fn race_the_commit_with(
             rounds += 1;
         }
         assert!(rounds > commits.get(), "the commit never lost");
+        if matches!((source, in_block), (Id::Current, "57P01")) {
+            assert!(refusals.get() > 0, "no commit met the end of its node's life");
+        }
     }
 }
 
