@@ -53,7 +53,7 @@ That shows that the work divides, and no gain in time. 2 TB in 30 minutes on 100
 
 ## Untested
 
-- Anything by someone who didn't write it. The whole-cluster simulator has no archive.
+- An independent test. The whole-cluster simulator has no archive.
 - What four pauses a second cost the p99, and whether one thread keeps up with 60,000 transactions a second.
 - Freezes of nodes, a clock that is set back, an archive that spans two hours' folders, two archives in one place, `baton finalize`, and growing to mirrors.
 - A lone server that is rolled back under a running archive. A `--part` aimed at a copy of the folders passes the check of the database's ID.

@@ -1,7 +1,7 @@
 # An attack on additions
 
 The promise: an update is made as an [addition](additions.md) only where nobody could tell, and no fault loses, doubles or half-shows one.
-A tester who did not write the code read it, and aimed simulated clusters at its shortcuts. Expected answers follow PostgreSQL's rules, and were not recorded from it.
+A model that did not write the code read it, and aimed simulated clusters at its shortcuts. Expected answers follow PostgreSQL's rules, and were not recorded from it.
 
 ## Finds
 

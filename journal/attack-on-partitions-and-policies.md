@@ -1,6 +1,6 @@
 # An attack on partitions and row security
 
-The two were written side by side, and each had met only its author's tests. This is by someone who wrote neither, against PostgreSQL 18.6 and 15.18.
+The two were written side by side, and each had met only its author's tests. This is by a model that wrote neither, against PostgreSQL 18.6 and 15.18.
 
 ## Finds
 
@@ -17,7 +17,7 @@ All are fixed. The tests are `scripts/partitions_together.sql`, `scripts/code_an
 | Difference | A concurrent `DETACH` left no check behind. `tableoid` in a parent's policy or view was accepted, and then failed each statement. A parent could not enable row security. | The same, and reading |
 
 For the detach I first thought of `40001` for older snapshots, as after `TRUNCATE`. But that ends the very report for whose sake one detaches concurrently.
-My first fix (`385c54ee`) took the partition off the list, and gave it back to a snapshot that was older than the parent's definition. A second tester showed two wrong results:
+My first fix (`385c54ee`) took the partition off the list, and gave it back to a snapshot that was older than the parent's definition. A second test showed two wrong results:
 any later change of the parent brought it back to newer snapshots, and `TRUNCATE` missed it. Now it stays on the list, with the time of the detach's own commit, and newer snapshots hide it.
 I first let all DDL reach it, but a later `TRUNCATE` or `DROP COLUMN` then destroyed what PostgreSQL keeps.
 

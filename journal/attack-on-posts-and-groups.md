@@ -1,6 +1,6 @@
 # An attack on posts and lock groups
 
-A tester who wrote none of it read [posts](../docs/internals/hot-rows.md#posts), [lock groups and `SKIP LOCKED`](../docs/internals/transactions.md#locks) and the row's write path, at `b1a21ef`.
+A model that wrote none of it read [posts](../docs/internals/hot-rows.md#posts), [lock groups and `SKIP LOCKED`](../docs/internals/transactions.md#locks) and the row's write path, at `b1a21ef`.
 It then recorded what SQL clients were told on three simulated nodes, and checked the record against what the docs promise. It found no loss.
 
 ## What was found

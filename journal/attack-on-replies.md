@@ -1,6 +1,6 @@
 # An attack on short holds and the session
 
-A tester who wrote none of it read [short holds](short-holds.md), [the split session](session-split.md) and [the TLS handshakes](tls-handshakes.md), at `15c69f7`,
+A model that wrote none of it read [short holds](short-holds.md), [the split session](session-split.md) and [the TLS handshakes](tls-handshakes.md), at `15c69f7`,
 and then recorded replies against what the docs promise. It found no loss and no wrong answer.
 
 ## What was found

@@ -1,6 +1,6 @@
 # An attack on reservable columns, folding in any order, and lines
 
-A tester who wrote none of it read [reservable columns and reruns](reservable.md), [slips](folding.md), glimpses, a commit's vouching for the next exchange, and [lines](lines.md).
+A model that wrote none of it read [reservable columns and reruns](reservable.md), [slips](folding.md), glimpses, a commit's vouching for the next exchange, and [lines](lines.md).
 Every find came from that reading. The loads found nothing.
 
 ## Finds

@@ -1,6 +1,6 @@
 # An attack on routines, triggers and users' types
 
-A tester who wrote none of the code read it for shortcuts, and then ran the same SQL on three nodes and on PostgreSQL 15. Nearly every find needs two features at once.
+A model that wrote none of the code read it for shortcuts, and then ran the same SQL on three nodes and on PostgreSQL 15. Nearly every find needs two features at once.
 
 ## Finds
 

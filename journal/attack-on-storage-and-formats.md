@@ -1,6 +1,6 @@
 # An attack on storage, the formats and the shared check
 
-A tester who wrote none of these read their shortcuts at `cebbda5`, and aimed at them for half an hour on a busy machine. So only answers were judged, and no waits.
+A model that wrote none of these read their shortcuts at `cebbda5`, and aimed at them for half an hour on a busy machine. So only answers were judged, and no waits.
 
 ## Found
 

@@ -1,6 +1,6 @@
 # An attack on the rules for subqueries
 
-Someone who had not written [the rules](subquery-rules.md) ran statements on one node, on 0.6.0 and on PostgreSQL 15. Each ran in a transaction, alone or behind another connection's open update.
+A model that had not written [the rules](subquery-rules.md) ran statements on one node, on 0.6.0 and on PostgreSQL 15. Each ran in a transaction, alone or behind another connection's open update.
 The answer, the tables afterwards and the rows left unlocked were compared.
 
 ## Finds

@@ -1,6 +1,6 @@
 # An attack on the proxy
 
-A tester who wrote neither half listed what [the manual](../docs/proxy.md) promises, and wrote two checkers, in `crates/proxy/tests/proxied`.
+A model that wrote neither half listed what [the manual](../docs/proxy.md) promises, and wrote two checkers, in `crates/proxy/tests/proxied`.
 
 | Promise | Check |
 | --- | --- |

@@ -1,6 +1,6 @@
 # An attack on upgrades, the second secret and the proxy's gaps
 
-By a tester who wrote none of their code.
+By a model that wrote none of their code.
 
 ## Finds
 

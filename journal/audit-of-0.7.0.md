@@ -1,6 +1,6 @@
 # The audit of 0.7.0
 
-A model that wrote none of Baton, apart from [six fixes of its own finds](attack-on-archives.md), listed the promises afresh from the brief and the manual. It then recorded clients' histories on real processes under load and faults.
+A model that wrote none of Baton, apart from [six fixes of its own finds](attack-on-archives.md), listed the promises afresh from the project's goals and the manual. It then recorded clients' histories on real processes under load and faults.
 
 ## The load and the faults
 
@@ -28,13 +28,13 @@ Folders are also wiped, rolled back, swapped and copied, and block servers added
 | A proxied session outlasts its node. | It keeps its connection, role, settings and temporary rows, and a pipeline runs again unseen. |
 | A restore is one moment, within a second of `--time`. | Restores of seconds, gaps' edges, increments and backups in parts pass the checks of the final tables, and `baton check`. Each gap has a fault of the root or the archive. |
 
-These histories don't judge encryption, limits on input, upgrades, monitoring, SQL's breadth or the brief's scale.
+These histories don't judge encryption, limits on input, upgrades, monitoring, SQL's breadth or the scale that Baton is designed for.
 
 The checker can fail. It names all 36 violations that are planted in a sound history, and it reported 36 lost commits when storage's syncs were made to lie for half a second before a power loss.
 
 ## Compared with the list for 18f433c
 
-The brief's five promises stand as they did. [An earlier comparison](promises-compared.md) has what was narrowed up to 8c4817e. New since then are the promises of the proxy, block servers, archives, additions and
+The five original promises stand as they did. [An earlier comparison](promises-compared.md) has what was narrowed up to 8c4817e. New since then are the promises of the proxy, block servers, archives, additions and
 reservable columns, routines, notifications, row security, partitions, several databases and rolling upgrades. Their weak points are:
 
 - With block servers there is no `--sole-survivor` or `--accept-older`, so the loss of two root replicas needs a backup.
@@ -49,7 +49,7 @@ These are of 76a857ce, from `cargo build --release` without link-time optimizati
 | Check | Result |
 | --- | --- |
 | The ledger, six runs | No lost commit and no wrong answer. **One run failed the bound on waits twice,** with 5.2 and 5.7 s outside any fault. Both were rounds of several DDL statements, timed as one, and no payment failed it. The cause was not looked for. |
-| A bank under each fault of the brief, on one storage server, on three, and on block servers | All passed, with 360,471 commits. The longest wait was 2.0 s. |
+| A bank under each fault that Baton must survive, on one storage server, on three, and on block servers | All passed, with 360,471 commits. The longest wait was 2.0 s. |
 | The older checker of histories, five seeds | Four passed. **One failed,** with a needless `40P01` for a `LOCK TABLE`, and with that checker's own mistake about `57P01`. Both are described below. |
 | The same without that mistake, on those seeds, and once on block servers with power losses | All six passed. A seed fixes the faults and not the timing, so this does not clear the `40P01`. |
 

@@ -139,7 +139,7 @@ Read, and not run, by the same model. This includes tests that were added in bet
 | The simulated disk | 3a4f6b7, 187e2a4 | A read can be slow to fail. That is off unless a test asks, and draws nothing. | As strict |
 | `formats.rs`, `leftovers/backups.tar.xz` | 3ca6712, 4776396 and others | The folders of 0.5.0, and five more backups. Unpacked, the older backups are the same byte for byte. | Stricter |
 
-The testers' own cases and checker are outside the repository. Three of their rules changed:
+The first cases and their checker are outside the repository. Three of their rules changed:
 
 | Rule | Verdict | Reason, and what restores it |
 |-|-|-|
@@ -291,7 +291,7 @@ Read by a model that wrote none of these changes. It did not run the comparison 
 
 ## A second opinion on reservable columns, lines and folding
 
-By a tester who wrote none of them, from the changes between 6e148534 and 283e4036.
+By a model that wrote none of them, from the changes between 6e148534 and 283e4036.
 
 | Tests | Verdict |
 |-|-|
@@ -305,7 +305,7 @@ By a tester who wrote none of them, from the changes between 6e148534 and 283e40
 
 ## Upgrades and the proxy's gaps
 
-A tester who wrote none of these has judged them, except the last two rows' repairs, which are that tester's own. Another reader has checked the last row, and agrees.
+A model that wrote none of these has judged them, except the last two rows' repairs, which are that model's own. Another model has checked the last row, and agrees.
 
 | Test | What changed | Verdict |
 |-|-|-|
@@ -575,7 +575,7 @@ A second reader, a model, found these as strict by reading, except that only fix
 - `a_time_that_only_a_dead_node_and_its_client_have_seen_is_passed` missed its planted bug on its first seed, and caught it on the next eleven. Any chance message of the node passes the time on. The story now holds its links to the other nodes, and that to storage from the statement's own tick on.
 - The load of `a_row_that_was_posted_to_a_newly_attached_table_is_not_hidden_from_its_writer` was forwarded, and so posted nothing. It now sends its `COMMIT` apart. The checks are the same.
 
-## Changed with gathering and the testers' fixes
+## Changed with gathering and the fixes after it
 
 - `a_server_that_missed_a_wanted_rollback_only_exits` required the root to go on after a snapshot from amid a run, [which can hide an accident](bugs/forgotten-block-server-condemns-the-root.md). Its six cases now restart the root first, and a new test requires a lone root to stop in the old ones.
 - `no_process_shows_a_secret_that_it_was_given` failed once because its second benchmark had exited, probably at the tables that the first had left half loaded. It now loads them first.

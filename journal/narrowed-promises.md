@@ -8,10 +8,10 @@ It leaves out B2, B10 and the narrowing of P44, and the four contradictions abou
 | --- | --- | --- | --- |
 | B9, P4 | Narrowed | An evicted node may say `UPDATE 1` on stale data. | [Fixed](bugs/evicted-node-counts-a-stale-row.md). |
 | B11, P20 | Both | The 5 s are missed without overload too, which the README didn't say. | The promise stands. The README now points to the misses, which are known issues. No system can bound waits under overload. |
-| B6, P42 | Narrowed | All wait with under half of the nodes, or for a replica after a full restart. | Unchanged. The brief itself has a minority refuse. Two replicas can't tell whether one of their disks is older, so that wait is a limit of the design. |
+| B6, P42 | Narrowed | All wait with under half of the nodes, or for a replica after a full restart. | Unchanged. The original promise itself has a minority refuse. Two replicas can't tell whether one of their disks is older, so that wait is a limit of the design. |
 | B13, B14, P24 | Both | A cut-off node commits for 0.9 s. | [Fixed](bugs/cut-off-node-goes-on-committing.md). Both pages except only what was under way at the cut. |
 | B7, B12, P2, P5 | Narrowed | An override loses commits. An ID must be had first. | Unchanged. No system has what only lost disks had. |
-| P11, P176 | Both | A snapshot can lose a partition. | It now [keeps its partitions or gets `40001`](bugs/snapshot-miscounts-partitions.md). Testers found [more gaps](bugs/snapshot-and-its-writes-disagree-on-partitions.md). |
+| P11, P176 | Both | A snapshot can lose a partition. | It now [keeps its partitions or gets `40001`](bugs/snapshot-miscounts-partitions.md). Tests found [more gaps](bugs/snapshot-and-its-writes-disagree-on-partitions.md). |
 | P10 | Narrowed | A re-check keeps the row of some `LATERAL`s. | [Fixed](bugs/lateral-keeps-old-balance.md) to PostgreSQL's rule. Two forms [still get `0A000`](bugs/lateral-union-is-refused.md) if a value that they read has changed. |
 | P13 | Narrowed | A `BEFORE` trigger can leave an orphan. | A cancelled cascade was run, and leaves one in PostgreSQL 15 too. The page now says so. |
 | P30 | Narrowed | Near full load, a stall of 250 ms evicts. | A [known issue](bugs/slow-nodes-keep-their-clients.md). |

@@ -1,6 +1,6 @@
 # The promises, listed again
 
-The tester of histories listed the promises of the brief and of the documents at d6201bc afresh, and compared them with the list that was made for 18f433c.
+A model listed the promises of the project's goals and of the documents at d6201bc afresh, and compared them with the list that was made for 18f433c.
 It then checked recorded histories of a program from `cargo build --release`: 32 runs, 269,619 transactions and 576 faults, with no lost commit and no
 wrong row. Most data was on tmpfs, with simulated power losses. The machine was too busy to judge any wait: 49 passed 5 s, by up to 2.8 s, all beside DDL.
 
@@ -24,7 +24,7 @@ Beside the README's known issues, these were narrower at d6201bc than at 18f433c
 
 ## From d6201bc to 8c4817e
 
-Another model read the documents' changes against the same list. The wording of the brief's five promises is unchanged, and the failed audit is stated more
+Another model read the documents' changes against the same list. The wording of the five original promises is unchanged, and the failed audit is stated more
 plainly than before. These are narrower:
 
 | Subject | What is narrower | Why |

@@ -37,11 +37,11 @@ All by the author, beside PostgreSQL 15. Only the first two rows are in the repo
 | sqlx 0.8's `query!` | It compiles, and knows that an outer join's column may be null. |
 
 The five are lines 489, 501, 514, 530 and 555. Each has a recursive policy and also lacks a privilege: PostgreSQL says `42P17`, and Baton `42501`.
-They are not in `excused.txt`, so `compare regress` reports them until a reviewer agrees to add them.
+They are not in `excused.txt`, so `compare regress` reports them until they are added there.
 
 ## Untested
 
-- An attack by someone who didn't write it, and the audit or the simulator's workloads with policies on. Checks of new rows have no planted bug.
+- An independent attack, and the audit or the simulator's workloads with policies on. Checks of new rows have no planted bug.
 - `tests/compare.sh`, `tests/clients`, and the workspace's other tests, but for those of upgrades and formats.
 - Speed. A policy with `current_setting` takes an update off its one-visit path, and its conditions are computed for each row.
 - DDL on a policy that races with the drop of a role, a column or a table that it names.

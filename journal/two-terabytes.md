@@ -74,7 +74,7 @@ Do sixteen nodes hold 60,000 a second on 2 TB through faults, now that nine in t
 | Uniform keys | 45 | 52,000 | 150 ms, 508 ms | About 4.5, 1.8, 0.9 |
 | Zipf | 100 | 59,800 | 127 ms, 621 ms | |
 
-Uniform keys were no quicker, so hot rows were not the limit. The plan's budget of 2.9 reads and 1.6 writes was right, and its 0.7 transfers were not: at 60,000 there were 2.9, 1.4 and 1.4. By arithmetic there are 850,000 inner blocks,
+Uniform keys were no quicker, so hot rows were not the limit. The estimate of 2.9 reads and 1.6 writes was right, and its 0.7 transfers were not: at 60,000 there were 2.9, 1.4 and 1.4. By arithmetic there are 850,000 inner blocks,
 which is half of a cache, and every node fetches each for itself. Descents took 40 ms of a transaction after 100 s of load, and 13 ms after 500 s. A node that has restarted pays that again.
 
 Workers were half idle, and block servers' cores 62% busy. Every node's tunnel was full, at 16,000 to 36,000 packets a second by machine.

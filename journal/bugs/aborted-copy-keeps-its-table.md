@@ -1,6 +1,6 @@
 # A transaction that was aborted in the middle of a statement kept its tables
 
-**Found by.** A tester's lead, which the tests below reproduced.
+**Found by.** A lead, which the tests below reproduced.
 
 **How it showed.** A client went silent during `COPY FROM`, or stopped reading a long result. `baton_outcome` said `aborted`, but DDL still waited for its table.
 

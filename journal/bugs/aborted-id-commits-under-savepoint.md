@@ -1,6 +1,6 @@
 # A transaction committed after its next ID had been called aborted
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/aborted-id-commits-under-savepoint`
 

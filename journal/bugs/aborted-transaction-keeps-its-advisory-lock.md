@@ -1,6 +1,6 @@
 # A transaction that `baton_outcome` had aborted kept some locks
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/aborted-transaction-keeps-its-advisory-lock`
 

@@ -1,6 +1,6 @@
 # Under some values of `ulimit -d`, a node aborted as it started
 
-**Found by** the tester of small servers (`t-small`).
+**Found by** tests of small servers.
 
 **Cases:** `t-small/accepted-limit-aborts-the-start`, which is lost.
 

@@ -1,6 +1,6 @@
 # Foreign keys acted in the wrong order
 
-**Found by:** the tester of the fixes to rows, locks and definitions.
+**Found by:** tests of the fixes to rows, locks and definitions.
 
 **Cases:** `refused_delete_after_new_foreign_key.sql`
 

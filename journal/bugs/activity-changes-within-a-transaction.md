@@ -1,6 +1,6 @@
 # `pg_stat_activity` changed within a transaction
 
-**Found by:** the tester of the listing of sessions. 0.8.0 has it too.
+**Found by:** tests of the listing of sessions. 0.8.0 has it too.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # A new column stored values that its type can't hold
 
-**Found by:** the tester of one session's SQL.
+**Found by:** tests of one session's SQL.
 
 **Cases:** `sql/wrong_added_column_out_of_range.sql`
 

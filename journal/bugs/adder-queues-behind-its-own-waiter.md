@@ -1,6 +1,6 @@
 # A transaction that added to a row and then locked it got `40P01`
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/adder-queues-behind-its-own-waiter`
 

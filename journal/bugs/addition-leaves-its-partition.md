@@ -1,6 +1,6 @@
 # An addition stored a row outside its partition's bound
 
-**Found by:** the testers of `hot-rows` and `schema`.
+**Found by:** testing.
 
 **Cases:** `hot-rows/addition-leaves-its-partition`, `schema/addition-leaves-its-partition`
 

@@ -1,6 +1,6 @@
 # An addition was offered again for ever, with no wait
 
-**Found by:** the simulator, with `--seed 9103515 --workload reservable --block-servers` at 59c682ee. The tester of `waits` traced it.
+**Found by:** the simulator, with `--seed 9103515 --workload reservable --block-servers` at 59c682ee. Testing traced it.
 
 **How it showed:** Virtual time stood still. On a real node a worker would spin.
 

@@ -1,6 +1,6 @@
 # An addition to a new column lost every slot
 
-**Found by:** a tester of additions on published tables, before their first release.
+**Found by:** tests of additions on published tables, before their first release.
 
 **Cases:** none.
 

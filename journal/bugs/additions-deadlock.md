@@ -1,6 +1,6 @@
 # Pipelines with additions deadlock where PostgreSQL's don't
 
-**Found by:** the tester of additions.
+**Found by:** tests of additions.
 
 **How it showed:** One of two pipelines got `40P01`, though both began by updating the same row.
 

@@ -1,6 +1,6 @@
 # `ALTER TABLE` finished each change before it began the next
 
-**Found by:** the testers of values and of one session's SQL.
+**Found by:** tests of values and of one session's SQL.
 
 **Cases:** `values/wrong_added_columns_filled_in_turn.sql`, `sql/refused_two_retypes_at_once.sql`,
 `values/refused_column_constraint_before_later_action.sql`

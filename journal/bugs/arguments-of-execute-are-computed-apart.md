@@ -1,6 +1,6 @@
 # An argument of `EXECUTE` saw what another had written
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/wrong_execute_argument_sees_a_write.sql`
 

@@ -1,6 +1,6 @@
 # The text of an array was cut to fit its items' domain
 
-**Found by:** the tester of `routines`.
+**Found by:** testing.
 
 **Cases:** `routines/wrong_domain_code_is_cut.sql`
 

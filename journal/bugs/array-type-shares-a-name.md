@@ -1,6 +1,6 @@
 # An array type may have the name of another type
 
-**Found by.** The tester of `applications`.
+**Found by.** Testing.
 
 **Cases.** `applications/wrong_two_types_of_one_name.sql`
 

@@ -1,6 +1,6 @@
 # The audit log missed DDL in routines
 
-**Found by.** The tester of the change feed, `baton follow` and the audit log. No release had it.
+**Found by.** Tests of the change feed, `baton follow` and the audit log. No release had it.
 
 **How it showed.** `TRUNCATE`, `GRANT` and `DROP TABLE` in a `DO` block left only `DO $1`, and a function that ran them left only its call.
 

@@ -1,6 +1,6 @@
 # An older snapshot saw a partition go, but not the rest of that transaction
 
-**Found by:** the tester of `audits`.
+**Found by:** testing.
 
 **Cases:** `audits/audit-sees-half-of-an-archiving`
 

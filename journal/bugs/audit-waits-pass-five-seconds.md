@@ -21,7 +21,7 @@ Nearly all were pipelines on one row, which about 45 clients want and which chan
 6. The row's holder spent two fifths of its time in the queue for its next row, and a third behind others for the ledger's leaves.
 
 **Fix.** Waiters became urgent sooner and kept their places, and the leader of a queue went first for its leaves. [Lines](../lines.md) have since replaced most of that. A first version let the leaders of a queue keep leaves that were on
-their node already, which starved other nodes. Two of the old tests caught that. A tester found [a needless deadlock](false-deadlock-beside-a-key-sharer.md).
+their node already, which starved other nodes. Two of the old tests caught that. A test found [a needless deadlock](false-deadlock-beside-a-key-sharer.md).
 
 **Cost.** Not measured here. In the simulated test below, fairness takes about 6% off the payments.
 

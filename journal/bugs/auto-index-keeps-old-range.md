@@ -1,6 +1,6 @@
 # An automatic index kept one outer row's range
 
-**Found by** the tester of one session's SQL (`sql`).
+**Found by** tests of one session's SQL.
 
 **Cases:** `sql/wrong_auto_index_keeps_old_range.sql`
 

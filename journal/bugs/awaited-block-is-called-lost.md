@@ -1,6 +1,6 @@
 # A block that could yet be read was called lost
 
-**Found by:** the fixer of [bad sectors](bad-sector-stops-growth.md).
+**Found by:** the work on [bad sectors](bad-sector-stops-growth.md).
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # A backup hung after an override
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/backup-hangs-after-an-override`
 

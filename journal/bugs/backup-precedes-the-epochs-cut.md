@@ -1,6 +1,6 @@
 # A backup was taken before an epoch's cut, or failed across one
 
-**Found by:** the testers of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `backup-precedes-the-epochs-cut` and `backup-fails-across-an-epoch`. Their scripts were lost, so both were reproduced from the names.
 

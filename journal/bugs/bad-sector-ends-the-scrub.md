@@ -1,6 +1,6 @@
 # One unreadable sector ended the scrub
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/bad-sector-ends-the-scrub`
 

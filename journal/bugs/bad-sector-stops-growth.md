@@ -1,6 +1,6 @@
 # An unreadable sector stopped a growth
 
-**Found by:** the tester of the operator's tools. The tester of storage broke a first fix.
+**Found by:** tests of the operator's tools. Tests of storage broke a first fix.
 
 **Cases:** `t-operator/bad-sector-stops-growth`, `t-storage/passing-read-error-empties-new-mirrors`
 

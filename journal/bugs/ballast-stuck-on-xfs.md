@@ -1,6 +1,6 @@
 # The ballast gave no room after a restart on a full XFS
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/ballast-stuck-on-xfs`
 

@@ -1,6 +1,6 @@
 # Two batches of calls that paid from one account got `40P01`
 
-**Found by:** the tester of `hot-rows`.
+**Found by:** testing.
 
 **Cases:** `hot-rows/two-batches-deadlock-for-room`
 

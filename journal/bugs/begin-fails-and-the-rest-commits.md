@@ -1,6 +1,6 @@
 # Half of a transaction committed after its `BEGIN` had failed
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/begin-fails-and-the-rest-commits`
 

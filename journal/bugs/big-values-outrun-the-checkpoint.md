@@ -1,6 +1,6 @@
 # Big values made a log too long to scan in five seconds
 
-**Found by** the tester of the core (`core`).
+**Found by** tests of the core.
 
 **Cases:** `core/big-values-outrun-the-checkpoint`
 

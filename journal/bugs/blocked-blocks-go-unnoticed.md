@@ -1,6 +1,6 @@
 # A node whose blocks or log reads never arrived stayed a member
 
-**Found by:** the testers of `network`, and the simulator's seed 900296 at 18f433c.
+**Found by:** testing, and the simulator's seed 900296 at 18f433c.
 
 **Cases:** `network/blocked-block-writes-go-unnoticed`, `network/blocked-log-reader-stops-recovery`
 

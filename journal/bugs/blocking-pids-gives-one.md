@@ -1,6 +1,6 @@
 # `pg_blocking_pids` gave only one of a waiter's blockers
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # A server started with blocks that were newer than its journal
 
-**Found by:** a lead of the testers of `disks`.
+**Found by:** a lead from testing.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # A new routine's body was checked without its `SET` clauses
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/body-is-checked-without-its-search-path`
 

@@ -1,6 +1,6 @@
 # Two short moves cost a session its temporary tables
 
-**Found by:** the tester of `tenants`.
+**Found by:** testing.
 
 **Cases:** `tenants/brief-absences-drop-temporary-tables`
 

@@ -1,6 +1,6 @@
 # Building or checking an index held its worker, and got the node evicted
 
-**Found by.** The tester of `rows`
+**Found by.** Testing
 
 **Cases.** `rows/index-build-evicts-node`, `rows/check-evicts-node`, `rows/index-build-refused-as-one-slow-row`
 

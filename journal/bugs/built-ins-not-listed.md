@@ -1,6 +1,6 @@
 # `pg_proc`, `pg_operator` and `pg_cast` left out the built-ins
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** None.
 

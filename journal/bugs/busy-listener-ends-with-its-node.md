@@ -1,6 +1,6 @@
 # A listener that has long been busy ends with its node
 
-**Found by:** the tester of `v-clients`.
+**Found by:** testing.
 
 **Cases:** `v-clients/long-transaction-closes-a-listener`
 

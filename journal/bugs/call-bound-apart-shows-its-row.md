@@ -1,6 +1,6 @@
 # A call that is bound apart shows its row before a failed commit
 
-**Found by:** the tester of replies.
+**Found by:** tests of replies.
 
 **Cases:** `replies/call-bound-apart-shows-its-row`.
 

@@ -1,6 +1,6 @@
 # A `CALL` kept old versions of the rows that its procedure updated
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/refused_call_keeps_old_rows.sql`
 

@@ -1,6 +1,6 @@
 # Cancelling an errand ended its node's life
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `cancel-evicts-the-node`
 

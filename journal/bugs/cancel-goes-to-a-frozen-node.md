@@ -1,6 +1,6 @@
 # HAProxy sent a cancel to a frozen node
 
-**Found by.** The tester of the clients, as a lead from reading.
+**Found by.** Tests of the clients, as a lead from reading.
 
 **How it showed.** A cancel through `deploy/haproxy.cfg` went to the node with the fewest connections. If that one had just frozen, and had not yet failed
 three checks, the statement on a healthy node ran on.

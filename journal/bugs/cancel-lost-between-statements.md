@@ -1,6 +1,6 @@
 # A cancel was forgotten as the next statement started
 
-**Found by.** The testers of `clients` and `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/cancel-lost-between-statements`, `clients/cancel-lost-in-pipeline`
 

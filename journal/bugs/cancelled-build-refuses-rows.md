@@ -1,6 +1,6 @@
 # An index whose build was cancelled refused and skipped rows
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `cancelled-build-refuses-rows`
 

@@ -1,6 +1,6 @@
 # A cancelled `FETCH` skipped rows
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `cancelled-fetch-skips-rows`, `cancel-keeps-an-advisory-lock`
 

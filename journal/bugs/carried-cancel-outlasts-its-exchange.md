@@ -1,6 +1,6 @@
 # A cancel that moves with its session hits the next statement
 
-**Found by.** The tester of the proxy.
+**Found by.** Tests of the proxy.
 
 **Cases.** `proxy/cancel-hits-the-next-statement`
 

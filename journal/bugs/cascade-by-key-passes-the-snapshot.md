@@ -1,6 +1,6 @@
 # A cascade deleted a one-to-one child that was newer than its snapshot
 
-**Found by:** reading for the repair plan.
+**Found by:** reading.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # Two kinds of `CASCADE` were refused needlessly
 
-**Found by:** the tester of `repairs`, with random graphs of dependents beside PostgreSQL. Release 0.7.0 does the same.
+**Found by:** testing, with random graphs of dependents beside PostgreSQL. Release 0.7.0 does the same.
 
 **Cases:** `repairs/refused_cascade_in_a_circle.sql`
 

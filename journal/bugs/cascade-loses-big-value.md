@@ -1,6 +1,6 @@
 # A cascade got 40001 when another row's big value changed
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `races/cascade-loses-big-value`
 

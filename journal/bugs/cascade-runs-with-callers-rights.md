@@ -1,6 +1,6 @@
 # A foreign key's action ran with the caller's rights
 
-**Found by:** the tester of `guards`.
+**Found by:** testing.
 
 **Cases:** `guards/cascade-runs-with-callers-rights`
 

@@ -1,6 +1,6 @@
 # A cascade left out an index that was built while it waited
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/cascade-skips-new-index`
 

@@ -1,6 +1,6 @@
 # `CASE` with a row as its operand missed NULLs, and was dumped wrongly
 
-**Found by.** The tester of values found the dump, as a lead. The fixer found the NULLs while comparing that with PostgreSQL 15.
+**Found by.** Tests of values found the dump, as a lead. The work on the fix found the NULLs while comparing that with PostgreSQL 15.
 
 **Cases.** None. The tests below have the statements.
 

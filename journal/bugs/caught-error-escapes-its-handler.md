@@ -1,6 +1,6 @@
 # An interrupted routine fails with the error that it was about to catch
 
-**Found by:** the tester of the ledger.
+**Found by:** tests of the ledger.
 
 **Cases:** `ledger/caught-error-escapes-its-handler`, `ledger/forwarded-call-loses-its-handler`.
 

@@ -1,6 +1,6 @@
 # `ROLLBACK AND CHAIN` forgot the isolation level
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/chain-forgets-isolation.sql`
 

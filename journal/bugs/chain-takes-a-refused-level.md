@@ -1,6 +1,6 @@
 # A chain went on at a level that had been refused
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `chain-takes-a-refused-level.sql`
 

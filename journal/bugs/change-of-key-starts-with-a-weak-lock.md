@@ -1,6 +1,6 @@
 # A change of a key started with a weak lock
 
-**Found by.** The testers of `forms` and `suspects`.
+**Found by.** Testing.
 
 **Cases.** `forms/trigger-misses-an-open-child`, `suspects/child-slips-past-a-key-trigger`, `forms/key-change-deadlocks-with-a-payment`
 

@@ -1,6 +1,6 @@
 # A `"char"` above 127 sorted before the letters
 
-**Found by.** The tester of values, as a lead.
+**Found by.** Tests of values, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

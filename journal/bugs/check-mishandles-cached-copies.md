@@ -1,6 +1,6 @@
 # `baton check` passed over a block that it could have saved, or lost its last copy
 
-**Found by:** the tester of [the repair for unused damage](unused-damage-stops-backups.md), before its release.
+**Found by:** tests of [the repair for unused damage](unused-damage-stops-backups.md), before its release.
 
 **Cases:** `check-skips-blocks-that-storage-has-cached`, `check-drops-the-last-cached-copy`
 

@@ -1,6 +1,6 @@
 # `baton check` misses shifted functions beside a generated column
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `check-misses-shifted-functions`
 

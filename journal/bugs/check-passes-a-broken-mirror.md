@@ -1,6 +1,6 @@
 # `baton check` passed without having checked a mirror
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/check-passes-a-broken-mirror`
 

@@ -1,6 +1,6 @@
 # `baton check` passed a set whose third mirror had died while it grew
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `t-tools/check-passes-a-half-grown-set`
 

@@ -1,6 +1,6 @@
 # `baton check` doesn't wait for the checks that `baton finalize` starts
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `check-passes-finalizes-checks`
 

@@ -1,6 +1,6 @@
 # `baton check` ran functions without their database's settings
 
-**Found by.** The testers of `roles` and `restores` and `suspects`.
+**Found by.** Testing.
 
 **Cases.** `roles/one-function-stops-baton-check`, `restores/check-lacks-the-search-path`, `suspects/check-ignores-the-databases-zone`
 

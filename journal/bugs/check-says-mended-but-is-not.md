@@ -1,6 +1,6 @@
 # `baton check` said that it had stored a block again, and storage had ignored the write
 
-**Found by:** the tester of disks.
+**Found by:** tests of disks.
 
 **Cases:** `t-disks/check-says-mended-but-is-not`
 

@@ -1,6 +1,6 @@
 # Dropping many sessions' temporary tables aborted nodes
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/cleanup-after-a-crash-aborts-survivors`, `strain/closing-sessions-abort-node`, `strain/function-lists-abort-node`
 

@@ -1,6 +1,6 @@
 # An upgrade changed the type of `client_addr` in stored views
 
-**Found by:** the tester of `upgrades`.
+**Found by:** testing.
 
 **Cases:** `upgrades/client-addr-changes-its-type`
 

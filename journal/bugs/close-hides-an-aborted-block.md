@@ -1,6 +1,6 @@
 # `COMMIT` raised no error after a `CLOSE` had met the abort
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `close-hides-an-aborted-block`
 

@@ -1,6 +1,6 @@
 # A connection that was closed between two nodes counted for 4 s more
 
-**Found by:** the tester of the clients.
+**Found by:** tests of the clients.
 
 **Cases:** `x-clients/closed-after-a-crash-fills-the-limit`
 

@@ -1,6 +1,6 @@
 # A lost node's error goes to a request whose errors drivers drop
 
-**Found by.** The testers of the applications, of the proxy and of the clients.
+**Found by.** Tests of the applications, of the proxy and of the clients.
 
 **Cases.** `applications/closed-cursor-hides-its-loss`, `proxy/savepoint-user-loses-its-session`,
 `drivers/nested-transaction-poisons-its-pool`, `drivers/lost-deallocate-poisons-odbc`, `drivers/swallowed-loss-becomes-25p02`

@@ -1,6 +1,6 @@
 # Sessions whose clients are gone count against a connection limit
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **Cases:** `repairs/closed-sessions-fill-the-limit`
 

@@ -1,6 +1,6 @@
 # The cluster page told operators false things
 
-**Found by:** the tester of `page`, in a browser.
+**Found by:** testing, in a browser.
 
 **Cases:** None has a script.
 

@@ -1,6 +1,6 @@
 # Storage never served after two moves and a cold start
 
-**Found by:** the tester of storage.
+**Found by:** tests of storage.
 
 **Cases:** `t-storage/cold-start-after-two-moves`
 

@@ -1,6 +1,6 @@
 # Commands for a copy reached the original's nodes
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/copy-commands-reach-the-original`
 

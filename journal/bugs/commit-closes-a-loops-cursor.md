@@ -1,6 +1,6 @@
 # A commit closed the cursor of its loop
 
-**Found by:** the tester of `connectors`.
+**Found by:** testing.
 
 **Cases:** `connectors/commit_closes_a_loops_cursor`
 

@@ -1,6 +1,6 @@
 # `COMMIT` of a block that a fault had ended raised no error
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/commit-of-lost-block-is-silent`
 

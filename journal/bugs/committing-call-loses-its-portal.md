@@ -1,6 +1,6 @@
 # A procedure that commits loses its own portal
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `drivers/committing-call-loses-its-portal`
 

@@ -1,6 +1,6 @@
 # A concurrent build made free rows look locked
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/concurrent-build-locks-rows`
 

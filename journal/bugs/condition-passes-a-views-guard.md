@@ -1,6 +1,6 @@
 # A condition took a view's column past the view's own guard
 
-**Found by:** the tester of [the fix that writes such columns out](guarded-column-of-a-view-fails.md). It is in no release.
+**Found by:** tests of [the fix that writes such columns out](guarded-column-of-a-view-fails.md). It is in no release.
 
 **How it showed:** A view divided by a quantity, and kept zeros away by a join or by `= (SELECT ...)`. `WHERE gross > 1` on it got `22012` if the column had over 12 parts. PostgreSQL and 0.7.0 answer.
 

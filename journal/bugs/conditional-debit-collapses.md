@@ -1,6 +1,6 @@
 # A debit with a condition made pipelines on hot rows collapse
 
-**Found by:** an earlier benchmark (K3), and the tester of `histories`.
+**Found by:** an earlier benchmark, and testing.
 
 **Cases:** `histories/k3-conditional-debit-collapses`
 

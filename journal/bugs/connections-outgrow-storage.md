@@ -1,6 +1,6 @@
 # Many loading nodes took a storage server past the memory that it asks for
 
-**Found by:** the fixer of [small containers](small-container-kills-storage.md).
+**Found by:** the work on [small containers](small-container-kills-storage.md).
 
 **Cases:** none but its test.
 

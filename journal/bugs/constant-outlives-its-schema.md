@@ -1,6 +1,6 @@
 # A schema or a role could be dropped under a constant that names it
 
-**Found by.** The tester of values, as a lead. The fixer found the same for `regrole`.
+**Found by.** Tests of values, as a lead. The work on the fix found the same for `regrole`.
 
 **Cases.** None. The tests below have the statements.
 

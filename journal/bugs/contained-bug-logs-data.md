@@ -1,6 +1,6 @@
 # A contained bug could put a client's data in the log
 
-**Found by.** A lead of the tester of `guards`
+**Found by.** A lead from testing
 
 **Cases.** None. No statement is known to trigger it.
 

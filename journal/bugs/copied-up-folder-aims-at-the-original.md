@@ -1,6 +1,6 @@
 # A copied `baton up` folder aimed commands at the original
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/copied-up-folder-aims-at-the-original`
 

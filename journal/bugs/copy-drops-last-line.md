@@ -1,6 +1,6 @@
 # `COPY` dropped a last line of `\.`
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/copy-drops-last-line`
 

@@ -1,6 +1,6 @@
 # `COPY` and `json_to_record` misread intervals with fields
 
-**Found by.** The tester of `sql`.
+**Found by.** Testing.
 
 **Cases.** `sql/wrong_copy_of_interval_fields.sql`
 

@@ -1,6 +1,6 @@
 # A copy of a server's folder wrote into the original's archive
 
-**Found by:** the tester of `reported`.
+**Found by:** testing.
 
 **Cases:** `reported/copy-writes-into-the-archive`
 

@@ -1,6 +1,6 @@
 # A copy of a database wrote into the original's block server
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/copy-writes-into-the-original`
 

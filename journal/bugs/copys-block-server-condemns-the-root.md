@@ -1,6 +1,6 @@
 # A copy's block server ended the original's root for good
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/copys-block-server-condemns-the-root`
 

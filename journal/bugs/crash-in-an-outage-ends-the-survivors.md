@@ -1,6 +1,6 @@
 # A node's crash during an outage of a slice ended the survivors' lives
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/crash-in-an-outage-ends-the-survivors`
 

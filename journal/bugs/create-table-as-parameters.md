@@ -1,6 +1,6 @@
 # `CREATE TABLE AS` took no parameters
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/create-table-as-parameters`
 

@@ -1,6 +1,6 @@
 # A credit waited for a debit that was covered already
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/credit-waits-for-a-sure-debit`
 

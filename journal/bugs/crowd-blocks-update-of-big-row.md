@@ -1,6 +1,6 @@
 # The sharers that filled a cell deadlocked when they updated its big row
 
-**Found by:** the tester of histories.
+**Found by:** tests of histories.
 
 **Cases:** `crowd-blocks-update-of-big-row`
 

@@ -1,6 +1,6 @@
 # Thousands of later additions pass a waiting lock
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/crowd-of-adders-starves-a-lock`
 

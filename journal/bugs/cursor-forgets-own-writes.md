@@ -1,6 +1,6 @@
 # A cursor lost its transaction's earlier writes
 
-**Found by** the tester of rows and trees (`rows`).
+**Found by** tests of rows and trees.
 
 **Cases:** `rows/cursor_forgets_own_writes.sql`
 

@@ -1,6 +1,6 @@
 # An open cursor kept every index of its table from being dropped
 
-**Found by:** the tester of `connectors`.
+**Found by:** testing.
 
 **Cases:** `connectors/cursor_refuses_to_drop_an_unused_index`
 

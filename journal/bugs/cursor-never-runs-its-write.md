@@ -1,6 +1,6 @@
 # A cursor over a query that changes rows was accepted
 
-**Found by.** The testers of `sessions` and `values`.
+**Found by.** Testing.
 
 **Cases.** `sessions/cursor-never-runs-its-write.sql`, `values/accepted_cursor_that_deletes.sql`
 

@@ -1,6 +1,6 @@
 # A cursor showed a later catalog
 
-**Found by.** The tester of `repairs`.
+**Found by.** Testing.
 
 **Cases.** `repairs/wrong_cursor_sees_a_later_catalog.sql`
 

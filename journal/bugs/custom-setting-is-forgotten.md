@@ -1,6 +1,6 @@
 # A custom setting was unknown again after `SET LOCAL`
 
-**Found by:** the testers of values and of sessions, as a lead.
+**Found by:** tests of values and of sessions, as a lead.
 
 **How it showed:** After a transaction that had set `app.tenant` locally, or had rolled back, `current_setting` gave `42704`, or NULL with
 `missing_ok`. PostgreSQL gives an empty string.

@@ -1,6 +1,6 @@
 # The cut-over missed changes of types, bounds and options
 
-**Found by.** The tester of the change feed, `baton follow` and the audit log. No release had it.
+**Found by.** Tests of the change feed, `baton follow` and the audit log. No release had it.
 
 **How it showed.** `--finish` succeeded after a composite's field was dropped and added again on the source, or two swapped names, which gave other answers on the target. It also missed a partition's bound, a sequence's step and the place of an enum's label.
 

@@ -1,6 +1,6 @@
 # The cut-over trusted the stream for what it doesn't carry
 
-**Found by:** the tester of `baton follow`, before its first release.
+**Found by:** tests of `baton follow`, before its first release.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # A damaged block kept a dead log for ever
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/damaged-block-pins-the-journal`
 

@@ -1,6 +1,6 @@
 # A damaged block stopped a growth to mirrors
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/damaged-block-stops-growth`
 

@@ -1,6 +1,6 @@
 # A damaged free block stopped all inserts
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/damaged-free-block-stops-inserts`
 

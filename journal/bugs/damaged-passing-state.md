@@ -1,6 +1,6 @@
 # Damage to passing state is treated as damage to data
 
-**Found by:** the tester of `power`.
+**Found by:** testing.
 
 **Cases:** `power/damaged-receipt-ends-outcomes-and-backups`, `power/damaged-notification-ends-notify-and-backups`, `power/bad-sector-in-a-spare-file-stops-the-start`
 

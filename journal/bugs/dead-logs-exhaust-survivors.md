@@ -1,13 +1,13 @@
 # Many dead logs left the survivors too little memory
 
-**Found by** the tester of the fixes for long logs (`t-log`).
+**Found by** tests of the fixes for long logs.
 
 **Cases:** `t-log/dead-logs-exhaust-survivors` and `t-small/small-nodes-abort-after-kills`, which are lost, and `memory/small-nodes`, which stands for both.
 
 **How it showed.** On nodes of 300 MiB, with a slow disk and a kill every 5 s, some 20 dead logs pile up. Updates of 500 rows then got `53200`, 1,508 times in one run of 0.3.0.
 Nodes had also aborted. No data was lost.
 
-The tester `t-small` got both on nodes of 200 MiB with a cache of 64 MiB.
+A test got both on nodes of 200 MiB with a cache of 64 MiB.
 
 **Cause.** There were four. The last three were found with a sampling profile of the heap, on 0.4.0.
 1. Copies and slices of logs counted against the room for work, and each log had its own 2 MiB of reads in flight.

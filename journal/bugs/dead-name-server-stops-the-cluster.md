@@ -1,6 +1,6 @@
 # One dead name server stopped every new connection
 
-**Found by.** The tester of `network`.
+**Found by.** Testing.
 
 **Cases.** `network/dead-name-server-stops-the-cluster`
 

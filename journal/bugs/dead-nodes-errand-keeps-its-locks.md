@@ -1,6 +1,6 @@
 # A dead node's forwarded transaction keeps its locks
 
-**Found by:** the tester of crowds.
+**Found by:** tests of crowds.
 
 **Cases:** `crowds/dead-nodes-errand-keeps-its-locks`.
 

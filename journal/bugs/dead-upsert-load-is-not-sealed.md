@@ -1,6 +1,6 @@
 # A load that came row by row was never sealed
 
-**Found by:** the tester of `recovery`.
+**Found by:** testing.
 
 **Cases:** `recovery/dead-upsert-load-is-not-sealed`
 

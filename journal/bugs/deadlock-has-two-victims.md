@@ -1,6 +1,6 @@
 # One deadlock had two victims
 
-**Found by:** the tester of histories.
+**Found by:** tests of histories.
 
 **Cases:** `deadlock-has-two-victims`
 

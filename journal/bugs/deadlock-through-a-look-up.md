@@ -1,6 +1,6 @@
 # A deadlock through `baton_outcome` was never found
 
-**Found by** the tester of histories (`histories`), as a lead from reading.
+**Found by** tests of histories, as a lead from reading.
 
 **Cases:** none.
 
@@ -14,4 +14,4 @@
 
 **Cost.** A message between nodes changed.
 
-The tester of this fix (`t-log`) read that the search could open a link to a life that does not exist, for an ID from the future. The question now waits for that life first. Its test is `such_a_question_about_an_id_from_the_future_opens_no_link`.
+A reading of this fix showed that the search could open a link to a life that does not exist, for an ID from the future. The question now waits for that life first. Its test is `such_a_question_about_an_id_from_the_future_opens_no_link`.

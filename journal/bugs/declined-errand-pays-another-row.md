@@ -1,6 +1,6 @@
 # A forwarded payment that waited, and was handed back, credited another account
 
-**Found by:** the testers of `suspects` and `forms`.
+**Found by:** testing.
 
 **Cases:** `suspects/declined-errand-pays-another-row`, `forms/failed-errand-pays-another-row`
 

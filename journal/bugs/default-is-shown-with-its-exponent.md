@@ -1,6 +1,6 @@
 # ActiveRecord read a default of `1.0e-07` as nil
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** None.
 

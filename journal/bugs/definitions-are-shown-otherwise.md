@@ -1,6 +1,6 @@
 # Operator classes and collations were forgotten, and tools missed some defaults
 
-**Found by.** Leads from the last round's testers. The fixer compared each clause that the parser accepts and drops with PostgreSQL 15.
+**Found by.** Leads from earlier tests. The work on the fix compared each clause that the parser accepts and drops with PostgreSQL 15.
 
 **Cases.** None. The test has the statements.
 

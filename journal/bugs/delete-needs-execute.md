@@ -1,6 +1,6 @@
 # A `DELETE` needed the right to functions that judge new rows
 
-**Found by.** The testers of `roles` and `routines`.
+**Found by.** Testing.
 
 **Cases.** `roles/delete-needs-execute-on-checks`, `routines/refused_delete_needs_checks_function.sql`
 

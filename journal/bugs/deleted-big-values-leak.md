@@ -1,6 +1,6 @@
 # Deleting many big values leaked their leaves
 
-**Found by** the tester of the core (`core`).
+**Found by** tests of the core.
 
 **Cases:** `core/deleted-big-values-leak`
 

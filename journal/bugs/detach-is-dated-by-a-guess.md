@@ -1,6 +1,6 @@
 # One snapshot missed a leaving partition, and then found it
 
-**Found by.** The tester of `schema`.
+**Found by.** Testing.
 
 **Cases.** `schema/detach-flickers-in-a-snapshot`
 

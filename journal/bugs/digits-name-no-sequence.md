@@ -1,6 +1,6 @@
 # A sequence whose name is all digits was not found
 
-**Found by.** A lead from the last round's testers, which the fixer ran on PostgreSQL 15.
+**Found by.** A lead from earlier tests, which the work on the fix ran on PostgreSQL 15.
 
 **Cases.** None. The test has the statements.
 

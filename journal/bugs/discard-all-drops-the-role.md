@@ -1,6 +1,6 @@
 # `DISCARD ALL` gave a session its login role's rights
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/discard-all-drops-the-role`
 

@@ -1,6 +1,6 @@
 # Commands that commit by themselves keep no receipt
 
-**Found by:** the tester of `tenants`.
+**Found by:** testing.
 
 **Cases:** `tenants/discard-all-keeps-no-receipt`
 

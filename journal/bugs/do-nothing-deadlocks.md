@@ -1,6 +1,6 @@
 # ON CONFLICT DO NOTHING held one key while it waited for another
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `races/do-nothing-deadlocks`
 

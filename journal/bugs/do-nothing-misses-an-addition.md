@@ -1,6 +1,6 @@
 # `ON CONFLICT DO NOTHING` takes no notice of a pending addition
 
-**Found by:** the tester of additions.
+**Found by:** tests of additions.
 
 **How it showed:** At repeatable read, it answered `INSERT 0 0` for a row that had been added to since its snapshot. After an ordinary update it gives `40001`.
 The snapshot has the row too, so no data is wrong.

@@ -1,6 +1,6 @@
 # The line at the door kept itself going on an idle node
 
-**Found by:** a tester of overload, before any release.
+**Found by:** tests of overload, before any release.
 
 **How it showed:** 1,500 clients kept each transaction open for a second, and a fifth had deadlines of a second. After one table lock of 1.5 s, the rate stayed at 510 a second for good, with 8 log-ins a second, on a node that used a fifth of a core.
 

@@ -1,6 +1,6 @@
 # An index that was set aside skipped an insert
 
-**Found by.** The tester of the last fixes to upgrades and growth.
+**Found by.** Tests of the last fixes to upgrades and growth.
 
 **Cases.** `doubted-index-skips-an-insert`
 

@@ -1,6 +1,6 @@
 # Half of a block committed behind a drain's refusal
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `drain-commits-half-a-block`, `drain-splits-a-block-behind-pgbouncer`
 

@@ -1,6 +1,6 @@
 # A drain failed calls that had committed, and hid its `57P01`
 
-**Found by.** The testers of `clients` and `operator`.
+**Found by.** Testing.
 
 **Cases.** `clients/drain-leaves-commits-in-doubt`, `operator/drain-leaves-psycopg-in-doubt`
 

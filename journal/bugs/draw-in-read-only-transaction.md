@@ -1,6 +1,6 @@
 # A read-only transaction draws from a lasting sequence
 
-**Found by:** the tester of suspected faults.
+**Found by:** tests of suspected faults.
 
 **Cases:** `suspects/accepted_draw_in_read_only_transaction.sql`.
 

@@ -1,6 +1,6 @@
 # `DROP IDENTITY` dropped a column's old serial sequence too
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/wrong_drop_identity_takes_other_sequence.sql`
 

@@ -1,6 +1,6 @@
 # Dropping a damaged table stopped every node, at each start
 
-**Found by:** the tester of disks and mirrors.
+**Found by:** tests of disks and mirrors.
 
 **Cases:** `t-disks/drop-of-a-damaged-table-crashes-every-node`, `drop-past-two-lost-nodes-leaks`
 

@@ -1,6 +1,6 @@
 # `DROP TABLE` of many tables read the whole catalog for each
 
-**Found by.** The testers of the core.
+**Found by.** Tests of the core.
 
 **Cases.** None.
 

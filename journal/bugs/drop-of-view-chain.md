@@ -1,6 +1,6 @@
 # Dropping a long chain of views overflowed the stack
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/drop-of-view-chain-overflows-stack`
 

@@ -1,6 +1,6 @@
 # A `DROP` that waited took an object that had lost the name
 
-**Found by:** the tester of races.
+**Found by:** tests of races.
 
 **Cases:** `races/drop-takes-renamed-object`
 

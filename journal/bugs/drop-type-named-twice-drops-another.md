@@ -1,6 +1,6 @@
 # `DROP TYPE` that named a type twice dropped another as well
 
-**Found by.** The tester of the drivers.
+**Found by.** Tests of the drivers.
 
 **Cases.** `drop-type-named-twice-drops-another`
 

@@ -1,6 +1,6 @@
 # A damaged block of a dropped index stopped every backup
 
-**Found by:** the tester of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/dropped-damage-stops-backups`
 

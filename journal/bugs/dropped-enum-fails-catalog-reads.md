@@ -1,6 +1,6 @@
 # Dropping an enum made queries of the system tables fail
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `dropped-enum-fails-catalog-reads`
 

@@ -1,6 +1,6 @@
 # Dropping a primary key breaks a body that groups by it
 
-**Found by.** The tester of `repairs`.
+**Found by.** Testing.
 
 **Cases.** `repairs/accepted_drop_of_a_key_under_a_body.sql`
 

@@ -1,6 +1,6 @@
 # A dump called an overload that was added later
 
-**Found by:** the testers of `restores` and `suspects`.
+**Found by:** testing.
 
 **Cases:** `restores/dump-calls-a-later-overload`, `suspects/dump-calls-an-overload-elsewhere`
 

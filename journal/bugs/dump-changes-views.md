@@ -1,6 +1,6 @@
 # A dump changed views that had a literal with no alias
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `operator/dump-changes-views`
 

@@ -1,6 +1,6 @@
 # A dump gave a domain the default of its base
 
-**Found by:** the tester of `restores`.
+**Found by:** testing.
 
 **Cases:** `restores/dump-drops-a-null-default`
 

@@ -1,6 +1,6 @@
 # A dump put definitions on the wrong side of their keys
 
-**Found by:** the testers of `restores` and `upkeep`.
+**Found by:** testing.
 
 **Cases:** `restores/dump-loses-an-upserting-function`, `upkeep/dump-empties-a-view-that-says-group`
 

@@ -1,6 +1,6 @@
 # In a dump, a new field of a function's rows took another's name or place
 
-**Found by:** the testers of `restores` and `upkeep`.
+**Found by:** testing.
 
 **Cases:** `restores/dump-lets-a-new-field-take-a-name`
 

@@ -1,6 +1,6 @@
 # A dump lost a view of 0.6 that mixed two tables' rows
 
-**Found by:** the tester of `upgrades`.
+**Found by:** testing.
 
 **Cases:** `upgrades/dump-loses-old-whole-row-views`
 

@@ -1,6 +1,6 @@
 # A dump misnamed the row of an expression's own table
 
-**Found by:** the testers of `restores` and `upkeep`.
+**Found by:** testing.
 
 **Cases:** `restores/dump-loses-a-renamed-table`, `restores/dump-opens-a-policy`, `upkeep/dump-leaves-partitions-detached`
 

@@ -1,6 +1,6 @@
 # A dump made a default before the relation in its `regclass[]`
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `dump-orders-regclass-array-too-early`, whose script was lost.
 

@@ -1,6 +1,6 @@
 # A dump bound a view's names to other columns
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/dump-rebinds-columns-of-views`
 

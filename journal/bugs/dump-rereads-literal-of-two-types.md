@@ -1,6 +1,6 @@
 # A dump left a literal of two types to be read anew
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `dump-rereads-literal-of-two-types`, whose script was lost.
 

@@ -1,6 +1,6 @@
 # A dump put a space into `N'open'`
 
-**Found by:** the tester of SQL.
+**Found by:** tests of SQL.
 
 **Cases:** `dump-splits-a-national-literal`
 

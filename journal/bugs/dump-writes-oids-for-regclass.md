@@ -1,6 +1,6 @@
 # A dump named a sequence by its OID
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `dump-writes-oids-for-regclass`
 

@@ -1,6 +1,6 @@
 # A node that keeps crashing hangs CREATE DATABASE
 
-**Found by.** The tester of the proxy's fixes.
+**Found by.** Tests of the proxy's fixes.
 
 **Cases.** `repairs/dying-node-hangs-create-database`
 

@@ -1,6 +1,6 @@
 # A client that closes while it connects gets an error
 
-**Found by.** The tester of the applications.
+**Found by.** Tests of the applications.
 
 **Cases.** `applications/early-hang-up-gets-an-error`
 

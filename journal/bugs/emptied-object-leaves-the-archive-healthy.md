@@ -1,6 +1,6 @@
 # An archive stayed healthy with an emptied object
 
-**Found by:** the tester of archives.
+**Found by:** tests of archives.
 
 **Cases:** none.
 

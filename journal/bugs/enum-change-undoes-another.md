@@ -1,6 +1,6 @@
 # An `ALTER TYPE` that waited undid a committed change
 
-**Found by:** the tester of races.
+**Found by:** tests of races.
 
 **Cases:** `races/enum-change-undoes-another`
 

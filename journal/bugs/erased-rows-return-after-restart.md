@@ -1,6 +1,6 @@
 # Erased rows returned in a later backup
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/erased-rows-return-after-restart`
 

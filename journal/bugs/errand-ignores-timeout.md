@@ -1,6 +1,6 @@
 # An errand ignored a timeout while storage was silent
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/errand-ignores-timeout`
 

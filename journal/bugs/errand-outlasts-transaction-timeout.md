@@ -1,6 +1,6 @@
 # An errand outlasted `transaction_timeout`
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/errand-outlasts-transaction-timeout`
 

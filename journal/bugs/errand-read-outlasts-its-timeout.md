@@ -1,6 +1,6 @@
 # A read that had gone on an errand outlasted its timeout
 
-**Found by.** The tester of histories.
+**Found by.** Tests of histories.
 
 **Cases.** `t-history/errand-read-outlasts-its-timeout`
 

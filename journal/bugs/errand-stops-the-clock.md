@@ -1,6 +1,6 @@
 # `statement_timestamp()` stood still in an errand
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/errand-stops-the-clock`
 

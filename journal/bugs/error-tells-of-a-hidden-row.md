@@ -1,6 +1,6 @@
 # An error told of a row that a policy hid
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/policy-lets-an-error-tell`
 

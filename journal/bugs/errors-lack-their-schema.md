@@ -1,6 +1,6 @@
 # `23505` lacked its schema field
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** None.
 

@@ -1,6 +1,6 @@
 # An evicted listener's exchange ends as if nothing had been notified
 
-**Found by:** the tester of the ledger.
+**Found by:** tests of the ledger.
 
 **Cases:** `ledger/evicted-listener-is-told-of-nothing`.
 

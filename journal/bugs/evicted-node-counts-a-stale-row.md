@@ -1,6 +1,6 @@
 # An evicted node counts a row from its cache
 
-**Found by:** the tester of suspected faults.
+**Found by:** tests of suspected faults.
 
 **Cases:** `suspects/evicted-node-counts-a-stale-row`.
 

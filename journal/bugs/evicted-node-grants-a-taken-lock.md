@@ -1,6 +1,6 @@
 # An evicted node grants a lock that has passed on
 
-**Found by:** the tester of suspected faults.
+**Found by:** tests of suspected faults.
 
 **Cases:** `suspects/evicted-node-grants-a-taken-lock`, `suspects/evicted-node-locks-a-stale-row`.
 

@@ -1,6 +1,6 @@
 # The Python example could wait for a frozen node for good
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/example-waits-for-frozen-node`
 

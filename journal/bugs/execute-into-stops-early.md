@@ -1,6 +1,6 @@
 # `EXECUTE ... INTO` stopped at the first row
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_execute_into_stops_at_one_row.sql`
 

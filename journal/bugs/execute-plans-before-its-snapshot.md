@@ -1,6 +1,6 @@
 # A repeatable read that began with `EXECUTE` lost a partition
 
-**Found by.** The tester of `ledger`. It was a known issue with no test.
+**Found by.** Testing. It was a known issue with no test.
 
 **Cases.** `ledger/execute-loses-a-partition`
 

@@ -1,6 +1,6 @@
 # The query of an `EXECUTE` saw what its argument had written
 
-**Found by.** The tester of `repairs`.
+**Found by.** Testing.
 
 **Cases.** `repairs/wrong_execute_sees_its_arguments_write.sql`
 

@@ -1,6 +1,6 @@
 # An `EXECUTE` with a row limit stops early
 
-**Found by:** the tester of drivers.
+**Found by:** tests of drivers.
 
 **Cases:** `drivers/execute-with-a-row-limit-stops-early`.
 

@@ -1,11 +1,11 @@
 # An `EXISTS` over `LIMIT 3 FOR UPDATE` changed the whole table
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `exists-reruns-locked-limit`
 
 **How it showed.** `UPDATE jobs ... WHERE EXISTS (SELECT FROM (SELECT id FROM jobs ... LIMIT 3 FOR UPDATE SKIP LOCKED) b WHERE b.id = jobs.id)` changed 297 rows, where
-PostgreSQL changes 3. The fixer found its kin: with `ORDER BY random() LIMIT 100` each row met another sample, and a locked row without any `LIMIT` matched nothing once
+PostgreSQL changes 3. The work on the fix found its kin: with `ORDER BY random() LIMIT 100` each row met another sample, and a locked row without any `LIMIT` matched nothing once
 the statement had written it.
 
 **Cause.** A correlated subquery that locks rows or is otherwise volatile ran again for each outer row, and a lock passes over the rows that its statement has written.

@@ -1,6 +1,6 @@
 # A lost or older list of extents made sound blocks unreadable
 
-**Found by.** The tester of block servers, and that of the operator's tools.
+**Found by.** Tests of block servers, and of the operator's tools.
 
 **Cases.** `block-servers/rebuilt-extents-pick-a-stale-place`, `upkeep/older-extents-are-trusted`
 

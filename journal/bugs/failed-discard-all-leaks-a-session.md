@@ -1,6 +1,6 @@
 # A pool lent out a session whose `DISCARD ALL` had failed
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/pool-reset-lost-at-eviction`
 

@@ -1,6 +1,6 @@
 # A forwarded payment that failed is called committed
 
-**Found by:** the tester of hot rows, and the review of its find.
+**Found by:** tests of hot rows, and the review of its find.
 
 **Cases:** `hot-rows/forwarded-refusal-is-called-committed`, `review/cancelled-errand-is-called-committed`.
 

@@ -1,6 +1,6 @@
 # An index whose concurrent build had failed refused and skipped rows
 
-**Found by.** The tester of `values`
+**Found by.** Testing
 
 **Cases.** `values/refused_rows_by_failed_index.sql`
 

@@ -1,6 +1,6 @@
 # A failed pipeline kept its `TRUNCATE`
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/failed-pipeline-keeps-its-ddl`
 

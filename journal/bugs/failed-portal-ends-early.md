@@ -1,6 +1,6 @@
 # A portal that had failed seemed finished
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/failed-portal-ends-early`
 

@@ -1,6 +1,6 @@
 # What a failed sync left in the page cache passed for durable
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/failed-sync-is-trusted-after-a-restart`
 

@@ -1,6 +1,6 @@
 # A handler's failed undo ends the session, or a later transaction
 
-**Found by:** the tester of replies.
+**Found by:** tests of replies.
 
 **Cases:** `replies/failed-undo-panics-in-an-outer-handler`.
 

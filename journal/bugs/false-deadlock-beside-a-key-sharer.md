@@ -1,6 +1,6 @@
 # A needless deadlock beside a foreign key's lock
 
-**Found by.** The tester of hot rows. The fix for [the audit's waits](audit-waits-pass-five-seconds.md) made it, and no release had it.
+**Found by.** Tests of hot rows. The fix for [the audit's waits](audit-waits-pass-five-seconds.md) made it, and no release had it.
 
 **Cases.** `t-hot/false-deadlock-beside-a-key-sharer`
 

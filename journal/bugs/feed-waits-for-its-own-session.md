@@ -1,6 +1,6 @@
 # Messages and first slots waited for their own sessions
 
-**Found by:** a tester of the change feed, before its first release.
+**Found by:** tests of the change feed, before its first release.
 
 **Cases:** none.
 

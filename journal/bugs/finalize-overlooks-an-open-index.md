@@ -1,6 +1,6 @@
 # `baton finalize` never checked an index that was still being built
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/finalize-overlooks-an-open-index`
 

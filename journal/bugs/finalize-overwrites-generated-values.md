@@ -1,6 +1,6 @@
 # `baton finalize` overwrote right generated values
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **Cases:** `repairs/upgrade-overwrites-old-fees`
 

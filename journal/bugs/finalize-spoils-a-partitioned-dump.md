@@ -1,6 +1,6 @@
 # After `baton finalize`, a dump of a partitioned table didn't load
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/finalize-spoils-a-partitioned-dump`
 

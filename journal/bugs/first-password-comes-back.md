@@ -1,6 +1,6 @@
 # A node's start gave the first superuser its first password again
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `operator/first-password-comes-back`
 

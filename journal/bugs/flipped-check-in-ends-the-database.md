@@ -1,6 +1,6 @@
 # One damaged file of check-ins passed for a rollback of the root
 
-**Found by.** The tester of the operator's tools.
+**Found by.** Tests of the operator's tools.
 
 **Cases.** `upkeep/flipped-check-in-ends-the-database`
 

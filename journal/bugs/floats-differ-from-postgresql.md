@@ -1,6 +1,6 @@
 # Four functions of floats often differed from PostgreSQL's
 
-**Found by:** the tester of `repairs`, with `tests/compare.sh calls`.
+**Found by:** testing, with `tests/compare.sh calls`.
 
 **Cases:** None.
 

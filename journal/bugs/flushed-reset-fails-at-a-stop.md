@@ -1,6 +1,6 @@
 # A stopping proxy refuses a reset that its driver prepares first
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **Cases:** `repairs/flushed-reset-fails-at-a-stop`
 

@@ -1,6 +1,6 @@
 # A long reply within a pipeline's tail brings a `40001`
 
-**Found by:** the tester of hot rows.
+**Found by:** tests of hot rows.
 
 **Cases:** `hot-rows/flushed-tail-gets-40001`.
 

@@ -1,6 +1,6 @@
 # One folder from before an override stopped all nodes
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/folder-from-before-an-override-stops-all-nodes`
 

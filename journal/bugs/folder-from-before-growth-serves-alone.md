@@ -1,6 +1,6 @@
 # A folder from before a growth served alone
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/folder-from-before-growth-serves-alone`
 

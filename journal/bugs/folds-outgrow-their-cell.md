@@ -1,6 +1,6 @@
 # A row was left unwritable by additions that could not be folded
 
-**Found by:** the tester of `hot-rows`.
+**Found by:** testing.
 
 **Cases:** `hot-rows/folds-outgrow-their-cell`
 

@@ -1,6 +1,6 @@
 # `FOR UPDATE` through a view checked the wrong role's right
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/view_for_update_privileges.sql`
 

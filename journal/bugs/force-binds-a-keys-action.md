@@ -1,6 +1,6 @@
 # `FORCE ROW LEVEL SECURITY` bound the triggers of a foreign key's action
 
-**Found by.** The testers of `roles` and `routines`.
+**Found by.** Testing.
 
 **Cases.** `roles/cascade-trigger-skips-forced-rows`, `routines/wrong_cascade_trigger_loses_rows.sql`
 

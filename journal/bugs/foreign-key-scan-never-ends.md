@@ -1,6 +1,6 @@
 # A search for children never got past a busy leaf
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/foreign-key-scan-never-ends`
 

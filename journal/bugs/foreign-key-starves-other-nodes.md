@@ -1,6 +1,6 @@
 # A client that had locked a parent never got to update it
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/foreign-key-starves-other-nodes`
 

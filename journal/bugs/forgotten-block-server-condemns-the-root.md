@@ -1,6 +1,6 @@
 # A block server that missed a wanted rollback condemned the root
 
-**Found by:** the tester of `block-servers`.
+**Found by:** testing.
 
 **Cases:** `block-servers/forgotten-block-server-condemns-the-root`
 

@@ -1,6 +1,6 @@
 # A forwarded transaction loses its `SET ROLE`
 
-**Found by:** the testers of roles and of replies.
+**Found by:** tests of roles and of replies.
 
 **Cases:** `roles/forwarded-call-drops-set-role`, `replies/forwarded-pipeline-loses-its-role`.
 

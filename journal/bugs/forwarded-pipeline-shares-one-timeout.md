@@ -1,6 +1,6 @@
 # A forwarded pipeline's statements share one timeout
 
-**Found by:** the tester of crowds.
+**Found by:** tests of crowds.
 
 **Cases:** `crowds/forwarded-pipeline-shares-one-timeout`.
 

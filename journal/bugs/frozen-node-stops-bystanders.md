@@ -1,6 +1,6 @@
 # A frozen node held up commits that needed nothing of it
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/frozen-node-stops-bystanders`
 

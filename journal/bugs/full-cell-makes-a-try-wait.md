@@ -1,6 +1,6 @@
 # A try waited for room among a row's lockers
 
-**Found by:** the tester of `rows`.
+**Found by:** testing.
 
 **Cases:** `rows/full-cell-makes-a-try-wait`
 

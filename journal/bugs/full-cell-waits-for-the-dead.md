@@ -1,6 +1,6 @@
 # A row that was full of a dead node's lockers kept the next one waiting
 
-**Found by.** A lead of the tester of `rows`
+**Found by.** A lead from testing
 
 **Cases.** None.
 

@@ -1,6 +1,6 @@
 # A full disk blocked an eviction
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/full-disk-blocks-an-eviction`
 

@@ -1,6 +1,6 @@
 # A passing lack of room is taken for a lasting one, and the reverse
 
-**Found by:** the testers of `power` and `upkeep`.
+**Found by:** testing.
 
 **Cases:** `power/full-disk-breaks-a-prompt-archive`, `power/full-disk-refuses-transaction-ids`, `power/full-server-refuses-its-freed-room`, `upkeep/held-log-refuses-inserts`, `upkeep/freed-server-stays-unhealthy`
 

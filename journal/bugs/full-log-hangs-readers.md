@@ -1,6 +1,6 @@
 # A log that an outage had filled hung every statement of its node
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/full-log-hangs-readers`
 

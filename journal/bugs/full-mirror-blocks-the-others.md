@@ -1,6 +1,6 @@
 # A full mirror kept the others from voting
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/full-mirror-blocks-a-cold-start`, `storage/full-mirror-blocks-a-restart`
 

@@ -1,6 +1,6 @@
 # Mirrors that were in sync could not go on after a full disk
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # A statement that found no room lost its connection
 
-**Found by.** The tester of the later fixes to sessions and rows.
+**Found by.** Tests of the later fixes to sessions and rows.
 
 **Cases.** `full-node-hangs-up-on-a-large-statement`
 

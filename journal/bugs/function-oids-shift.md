@@ -1,6 +1,6 @@
 # An upgrade made stored values name other functions
 
-**Found by:** the tester of `upgrades`.
+**Found by:** testing.
 
 **Cases:** `upgrades/stored-function-names-change`
 

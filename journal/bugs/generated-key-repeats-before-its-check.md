@@ -1,6 +1,6 @@
 # A computed key could repeat before the upgrade had checked it
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/generated-key-repeats-before-its-check`
 

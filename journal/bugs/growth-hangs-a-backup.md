@@ -1,6 +1,6 @@
 # A backup never ended if its server grew to three
 
-**Found by:** the tester of `rolls`.
+**Found by:** testing.
 
 **Cases:** `rolls/growth-hangs-a-backup`
 

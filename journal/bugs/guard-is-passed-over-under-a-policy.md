@@ -1,6 +1,6 @@
 # Under a policy, a guarded look-up failed
 
-**Found by.** The tester of `repairs`. No release had it.
+**Found by.** Testing. No release had it.
 
 **Cases.** `repairs/refused_guarded_lookup_under_a_policy.sql`
 

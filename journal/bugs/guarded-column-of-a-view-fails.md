@@ -1,6 +1,6 @@
 # A view's column is computed for rows that the query keeps from it
 
-**Found by.** The tester of `reports`.
+**Found by.** Testing.
 
 **Cases.** `reports/refused_guarded_column_of_a_view.sql`
 

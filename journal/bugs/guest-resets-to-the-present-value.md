@@ -1,6 +1,6 @@
 # A forwarded transaction reset a setting to its present value
 
-**Found by:** a tester of forwarded calls, before any release.
+**Found by:** tests of forwarded calls, before any release.
 
 **How it showed:** After `SET app.tenant = 'acme'`, a forwarded `set_config('app.tenant', NULL, true)` left `acme` in force, so a policy showed that tenant's rows. And a custom setting that only a forwarded routine's `SET` clause had named stayed unknown to the session.
 

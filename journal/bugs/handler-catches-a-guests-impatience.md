@@ -1,6 +1,6 @@
 # A handler catches a home's giving up
 
-**Found by:** the tester of the ledger.
+**Found by:** tests of the ledger.
 
 **Cases:** `ledger/handler-catches-a-guests-impatience`.
 

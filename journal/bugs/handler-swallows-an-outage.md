@@ -1,6 +1,6 @@
 # A handler swallows an outage
 
-**Found by:** the tester of suspected faults.
+**Found by:** tests of suspected faults.
 
 **Cases:** `suspects/handler-swallows-an-outage`.
 

@@ -1,6 +1,6 @@
 # Open: HAProxy cuts off a slow reader
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `haproxy-cuts-a-slow-reader`
 

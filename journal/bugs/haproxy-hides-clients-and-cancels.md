@@ -1,6 +1,6 @@
 # The HAProxy file kept vanished clients, and lost cancels
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/vanished-behind-haproxy`, `clients/cancel-lost-behind-haproxy`
 

@@ -1,6 +1,6 @@
 # Healthy mirrors were shown as catching up
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/healthy-mirrors-shown-as-catching-up`
 

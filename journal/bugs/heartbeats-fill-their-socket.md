@@ -1,6 +1,6 @@
 # Heartbeats to absent machines silenced the others
 
-**Found by:** the testers of `network`.
+**Found by:** testing.
 
 **Cases:** `network/cut-minority-silences-the-majority`, `network/dead-machines-block-a-cold-start`
 

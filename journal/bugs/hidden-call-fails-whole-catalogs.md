@@ -1,6 +1,6 @@
 # One call that could not be shown failed whole catalogs
 
-**Found by:** the tester of the fix for [a later overload](dump-calls-a-later-overload.md), before its release.
+**Found by:** tests of the fix for [a later overload](dump-calls-a-later-overload.md), before its release.
 
 **How it showed:** A default called `f()`, and `f(n int = 0)` was added. Listing a schema's column names in `information_schema.columns`, or the primary keys in `pg_constraint`, then gave `0A000`.
 

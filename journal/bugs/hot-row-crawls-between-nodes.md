@@ -1,6 +1,6 @@
 # A hot row crawled between nodes
 
-**Found by.** An earlier audit (K4), and the tester of `histories`.
+**Found by.** An earlier audit, and testing.
 
 **Cases.** `histories/k4-hot-row-crawls-between-nodes`
 

@@ -1,6 +1,6 @@
 # A row of hundreds of MiB got its node evicted
 
-**Found by.** The tester of `rows`
+**Found by.** Testing
 
 **Cases.** `rows/huge-row-evicts-node`
 

@@ -1,6 +1,6 @@
 # Many huge rows at once evicted or aborted their node
 
-**Found by.** The tester of `t-drivers`.
+**Found by.** Testing.
 
 **Cases.** `t-drivers/large-values-evict-the-node`, `t-drivers/large-rows-abort-the-node`
 

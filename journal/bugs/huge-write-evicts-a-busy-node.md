@@ -1,6 +1,6 @@
 # Huge writes, messages and arguments held a busy worker
 
-**Found by:** the fixer of [huge result rows](huge-result-row-evicts-a-busy-node.md), and the project's own comparison.
+**Found by:** the work on [huge result rows](huge-result-row-evicts-a-busy-node.md), and the project's own comparison.
 
 **Cases:** `baton-compare greed` and `scale`, on cores that other work keeps full.
 

@@ -1,6 +1,6 @@
 # A mirror with a hung disk kept another from its seat
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/hung-disk-blocks-a-restart`
 

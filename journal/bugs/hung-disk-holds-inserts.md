@@ -1,6 +1,6 @@
 # A block server's hung disk held inserts for minutes
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/hung-disk-holds-inserts`
 

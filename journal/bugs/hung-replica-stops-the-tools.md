@@ -1,6 +1,6 @@
 # A hung disk hung `baton check`, and made the sound replicas look behind
 
-**Found by:** the tester of `upkeep`.
+**Found by:** testing.
 
 **Cases:** `upkeep/hung-disk-hangs-the-check`, `upkeep/hung-disk-blames-sound-replicas`
 

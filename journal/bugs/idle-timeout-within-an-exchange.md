@@ -1,6 +1,6 @@
 # An idle timeout ended a session between a `Flush` and its `Sync`
 
-**Found by.** The tester of sessions, as a lead.
+**Found by.** Tests of sessions, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

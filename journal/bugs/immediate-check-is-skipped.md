@@ -1,6 +1,6 @@
 # `SET CONSTRAINTS ALL IMMEDIATE` passed over an orphan
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/wrong_immediate_check_is_skipped.sql`
 

@@ -1,6 +1,6 @@
 # A mirror was called `in sync` just before it could go on alone
 
-**Found by:** the tester of upgrades.
+**Found by:** tests of upgrades.
 
 **Cases:** `t-upgrade/in-sync-mirror-is-no-database`
 

@@ -1,6 +1,6 @@
 # One deadlock with a change of a table cost many payments
 
-**Found by:** the tester of the core.
+**Found by:** tests of the core.
 
 **Cases:** `t-core/index-build-kills-payers-one-by-one`
 

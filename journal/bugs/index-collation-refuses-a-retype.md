@@ -1,6 +1,6 @@
 # An index's collation held up a change of type
 
-**Found by:** the tester of the repairs to SQL, before their release.
+**Found by:** tests of the repairs to SQL, before their release.
 
 **Cases:** `index-collation-refuses-a-retype.sql`
 

@@ -1,6 +1,6 @@
 # An index's function read every table's statistics
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/index-function-reads-all-statistics`
 

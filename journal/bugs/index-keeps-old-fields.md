@@ -1,6 +1,6 @@
 # An index kept its keys when their composite type changed
 
-**Found by.** The testers of `routines` and `reports`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_index_keeps_old_fields.sql`, `reports/field-collation-leaves-stale-index`
 

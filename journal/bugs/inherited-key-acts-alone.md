@@ -1,6 +1,6 @@
 # Each partition's copy of a foreign key acted by itself
 
-**Found by.** The tester of `schema`.
+**Found by.** Testing.
 
 **Cases.** `schema/wrong_cascade_fires_twice.sql`, `schema/wrong_attached_key_acts_alone.sql`, `schema/wrong_disabled_key_cascades.sql`, `schema/refused_set_constraints_misses_partitions.sql`, `schema/dropping-a-partition-locks-accounts`
 

@@ -1,6 +1,6 @@
 # An isolation level was refused after `LOCK TABLE`
 
-**Found by.** The testers of values and of sessions, as a lead.
+**Found by.** Tests of values and of sessions, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

@@ -1,6 +1,6 @@
 # A savepoint hid a change of the isolation level
 
-**Found by.** A lead of the tester of `clients`.
+**Found by.** A lead from testing.
 
 **Cases.** None.
 

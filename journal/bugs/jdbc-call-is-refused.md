@@ -1,6 +1,6 @@
 # pgJDBC's `{? = call f(?)}` got `42883`
 
-**Found by.** The tester of sessions, as a lead.
+**Found by.** Tests of sessions, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

@@ -1,6 +1,6 @@
 # A view of a join's whole row kept a dropped column
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/wrong_view_of_join_shows_dropped_column.sql`
 

@@ -1,6 +1,6 @@
 # Kept plans and definitions could abort a node
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/cached-plans-abort-node`, `strain/prepared-statements-abort-node`, `strain/dropped-tables-stay-in-memory`
 

@@ -1,6 +1,6 @@
 # Plans kept the C library's floats after `baton finalize`
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/kept-plans-outlive-finalize`
 

@@ -1,6 +1,6 @@
 # A foreign key's check waited for room in a cell full of additions
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/key-check-waits-for-additions`
 

@@ -1,6 +1,6 @@
 # `FOR KEY SHARE` showed a balance without its pending additions
 
-**Found by:** the tester of reservable columns, by reading.
+**Found by:** tests of reservable columns, by reading.
 
 **How it showed:** At read committed, a transaction added 1,000,000 to a row, and others added 500. Its `SELECT ... FOR KEY SHARE` then gave 492.
 

@@ -1,6 +1,6 @@
 # A waiter took a new row with the same key for its own
 
-**Found by:** an earlier comparison with PostgreSQL (K13), and the tester of `races`.
+**Found by:** an earlier comparison with PostgreSQL, and testing.
 
 **Cases:** `races/known-k13-key-taken-again`
 
@@ -13,7 +13,7 @@
 - An insert into a table that refers to itself was checked again at its end, since a later row of its own may be the parent, and that check could not tell whose the new parent was. Every check now passes over a locked parent, and waits for it at its statement's end, as in PostgreSQL.
 - A pipeline that waited under 50 ms for another pipeline had no snapshot, which would have cost each wait for a hot row a tick. A write by key now takes a mark from the cell and from the last timestamp that its node has heard of (`row/identity.rs`), which costs none. It takes a snapshot only if the row has an unstamped insert or delete, or its leaf takes over 5 ms to come. At first the mark held the horizon only until the row moved, so a long wait at its next key could end in `40001`: `a_write_by_key_keeps_its_rows_trail_through_a_long_wait_at_another_key` shows that.
 
-The first fix also failed a long load at once if its parent was replaced while it ran, where PostgreSQL checks at the end and finds the new one. The tester of the drivers found that (`load-fails-for-a-replaced-parent`), and waiting at the end fixes it too.
+The first fix also failed a long load at once if its parent was replaced while it ran, where PostgreSQL checks at the end and finds the new one. Tests of the drivers found that (`load-fails-for-a-replaced-parent`), and waiting at the end fixes it too.
 
 A pipeline fetches its leaves before its first statement begins, and a check its parent's leaf before its statement ends, so those waits count as a later arrival.
 

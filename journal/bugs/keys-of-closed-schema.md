@@ -1,6 +1,6 @@
 # `baton_hot_rows` showed keys in a schema that the role may not use
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/hot-rows-show-closed-schema`
 

@@ -1,6 +1,6 @@
 # Rows were lost in a block that had just been mended
 
-**Found by:** the tester of [the repair for unused damage](unused-damage-stops-backups.md), before its release. The older
+**Found by:** tests of [the repair for unused damage](unused-damage-stops-backups.md), before its release. The older
 [repair for dropped tables](dropped-damage-stops-backups.md) had the same mistake, and is in 0.3.0 and 0.4.0.
 
 **Cases:** `kill-during-a-mend-loses-rows`, `kill-during-a-drop-loses-rows`

@@ -1,6 +1,6 @@
 # Made-up text stood for the labels of a dropped enum
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/known-n2-enum-labels`, its second half
 

@@ -1,6 +1,6 @@
 # Huge functions lock everybody out of the catalog
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/large-functions-lock-out-the-catalog`
 

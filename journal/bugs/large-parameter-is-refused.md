@@ -1,6 +1,6 @@
 # A large parameter got `54000`
 
-**Found by.** The tester of `t-sql`, after [the meter](statements-hold-their-worker.md) was added.
+**Found by.** Testing, after [the meter](statements-hold-their-worker.md) was added.
 
 **Cases.** None. The tests below have the statements.
 

@@ -1,6 +1,6 @@
 # A full disk's last room goes to the wrong work
 
-**Found by:** the testers of `power` and `recovery`.
+**Found by:** testing.
 
 **Cases:** `power/delete-needs-room`, `power/drop-of-a-wide-table-needs-room`, `power/notifications-drain-the-ballast`, `recovery/report-drains-the-ballast`, `recovery/drop-on-a-full-disk-stops-reads`
 

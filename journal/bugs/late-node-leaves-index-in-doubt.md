@@ -1,6 +1,6 @@
 # A node that started just after `baton finalize` left indexes unused for good
 
-**Found by.** The tester of the guard of indexes on functions.
+**Found by.** Tests of the guard of indexes on functions.
 
 **Cases.** `repairs/late-node-leaves-index-in-doubt`
 

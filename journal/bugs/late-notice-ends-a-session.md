@@ -1,6 +1,6 @@
 # A deferred trigger's notice ended a forwarded transaction's session
 
-**Found by:** the tester of `repairs`. It is in no release.
+**Found by:** testing. It is in no release.
 
 **Cases:** `repairs/late-notice-ends-a-session`
 

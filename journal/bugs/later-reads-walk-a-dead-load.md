@@ -1,6 +1,6 @@
 # A read lasted as long as the sweep of a dead load, or chased a living one
 
-**Found by:** the tester of the fix in [readers-walk-a-bulk-load.md](readers-walk-a-bulk-load.md).
+**Found by:** tests of the fix in [readers-walk-a-bulk-load.md](readers-walk-a-bulk-load.md).
 
 **Cases:** `recovery/later-commit-reads-a-dead-load`, `recovery/serializable-commit-reads-a-dead-load`, `recovery/scan-chases-a-load`, `recovery/rolled-back-load-holds-up-scans`
 

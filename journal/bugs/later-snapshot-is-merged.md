@@ -1,6 +1,6 @@
 # A snapshot from before a rollback was still merged, and misled a node that started beside it
 
-**Found by:** the tester of the operator's tools, and the [first fix](snapshot-from-before-a-rollback.md)'s own list of what it left open.
+**Found by:** tests of the operator's tools, and the [first fix](snapshot-from-before-a-rollback.md)'s own list of what it left open.
 
 **Cases:** `t-operator/later-snapshot-is-merged-after-abandon`, `t-operator/later-snapshot-unseats-a-mirror`
 

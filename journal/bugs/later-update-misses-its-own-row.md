@@ -1,6 +1,6 @@
 # After a decline, an update missed the row that its transaction had inserted
 
-**Found by:** the tester of `repairs`. It came with [another fix](declined-errand-pays-another-row.md), and is in no release.
+**Found by:** testing. It came with [another fix](declined-errand-pays-another-row.md), and is in no release.
 
 **Cases:** `repairs/later-update-misses-its-own-row`
 

@@ -1,8 +1,8 @@
 # A `LATERAL` filter of a locked batch took a new batch for each row
 
-**Found by.** The tester of the drivers.
+**Found by.** Tests of the drivers.
 
-**Cases.** `t-final/lateral-reruns-sorted-batch.sql`, from the tester of the first fix.
+**Cases.** `t-final/lateral-reruns-sorted-batch.sql`, from tests of the first fix.
 
 **How it showed.** `UPDATE jobs ... FROM q, LATERAL (SELECT * FROM (SELECT ... LIMIT 3 FOR UPDATE) c WHERE c.g = q.g) c ...` changed 5 rows, where PostgreSQL changes 3.
 

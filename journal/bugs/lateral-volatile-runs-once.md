@@ -1,6 +1,6 @@
 # A volatile `LATERAL` subquery ran once for all rows
 
-**Found by** the tester of one session's SQL (`sql`).
+**Found by** tests of one session's SQL.
 
 **Cases:** `sql/wrong_lateral_volatile_runs_once.sql`
 

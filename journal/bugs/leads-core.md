@@ -1,4 +1,4 @@
-# Leads from the testers of the core and of histories
+# Leads from tests of the core and of histories
 
 | Lead | What became of it |
 | --- | --- |

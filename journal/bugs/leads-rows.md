@@ -22,7 +22,7 @@ Ruled out by running both systems:
 - `t IN (SELECT u FROM u)` over records of unlike types. Baton gives `42804`. It is PostgreSQL that accepts most of them, and calls the records unequal because their hashes differ.
   Baton accepts only fields that [compare by value](records-of-unlike-types.md), such as `integer` with `bigint`.
 
-Ruled out by reading the tester's schedule:
+Ruled out by reading the test's schedule:
 
 - `ALTER CONSTRAINT` is accepted while deferred checks are pending, where PostgreSQL says `55006`. The schedule inserts a child whose key is NULL. PostgreSQL queues a trigger for that,
   and Baton has nothing to check. With a check pending for the table, Baton gives `55006` too.

@@ -38,7 +38,7 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
 - A correlated `EXISTS` keeps a `FROM` that locks rows or is volatile in one array, and so gets `54000` past 64 MiB: 1.5 million integers passed, and 3 million did not.
   Each outer row copies that array, so merely to lift the limit would endanger the node. A `WITH` for that `FROM` has no such limit.
 - The parameter of `RANGE $1 PRECEDING` over a `smallint` is described as `bigint`. Drivers that check types send that today, and would stop working.
-  The tester's own script for `parameters-are-typed-otherwise` was lost.
+  The first script for `parameters-are-typed-otherwise` was lost.
 
 Seen once or only read, in the repairs of 0.5.0, and not followed up:
 

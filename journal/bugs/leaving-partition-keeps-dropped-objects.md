@@ -1,6 +1,6 @@
 # A partition that was being detached kept what its parent dropped
 
-**Found by.** The testers of `schema` and `suspects`.
+**Found by.** Testing.
 
 **Cases.** `schema/dropped-key-cascades-in-leaving-partition`, `suspects/dropped-trigger-fires-in-leaving-partition`
 

@@ -1,6 +1,6 @@
 # A leftover `--sole-survivor` accepted an older folder
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/leftover-sole-survivor-accepts-an-older-folder`
 

@@ -1,6 +1,6 @@
 # A library's panic during DDL stops the node
 
-**Found by:** a lead of the tester of `guards`. No statement is known to trigger it.
+**Found by:** a lead from testing. No statement is known to trigger it.
 
 **How it showed:** With a planted panic. One in DDL's own code ends only its connection, and its transaction is rolled back. One inside a library that DDL calls aborts the process.
 

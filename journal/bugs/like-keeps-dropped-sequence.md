@@ -1,6 +1,6 @@
 # `LIKE` copied a default whose sequence was being dropped
 
-**Found by:** the tester of races.
+**Found by:** tests of races.
 
 **Cases:** `races/like-races-with-ddl`, its second half. The first is a definition that was kept too long.
 

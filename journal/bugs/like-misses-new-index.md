@@ -1,6 +1,6 @@
 # `LIKE` copied a table as the transaction had first read it
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/like-races-with-ddl`, its first half
 

@@ -1,6 +1,6 @@
 # `UNIQUE` beside `LIKE` made no constraint
 
-**Found by:** the tester of one session's SQL.
+**Found by:** tests of one session's SQL.
 
 **Cases:** `sql/accepted_duplicates_after_like.sql`
 

@@ -1,6 +1,6 @@
 # Connection limits and `DROP DATABASE` forgot a session that was on no node
 
-**Found by:** a tester of rights.
+**Found by:** tests of rights.
 
 **How it showed:** After a restart of all nodes, or 4 s behind a frozen proxy, a role's idle sessions no longer counted. Others took their places, and both then went on. Their database could be dropped without `FORCE`.
 

@@ -1,6 +1,6 @@
 # Listing a million columns evicted the node
 
-**Found by.** The tester of `t-sql`
+**Found by.** Testing
 
 **Cases.** `t-sql/listing-columns-evicts-node`
 

@@ -1,6 +1,6 @@
 # An `EXECUTE` that locked rows saw what its arguments wrote
 
-**Found by:** the tester of `repairs`, by reading.
+**Found by:** testing, by reading.
 
 **How it showed:** With `SELECT ... WHERE id <= $1 FOR UPDATE` prepared, `EXECUTE up_to(put(3))` gave the row that `put` had inserted.
 

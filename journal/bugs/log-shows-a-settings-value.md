@@ -1,6 +1,6 @@
 # The log showed a setting's value
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/log-shows-a-settings-value`
 

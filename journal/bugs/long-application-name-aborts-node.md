@@ -1,6 +1,6 @@
 # A long `application_name` stopped a node
 
-**Found by.** The tester of `guards`.
+**Found by.** Testing.
 
 **Cases.** `guards/long-application-name-aborts-node`
 

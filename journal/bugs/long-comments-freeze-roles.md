@@ -1,6 +1,6 @@
 # Long comments kept superusers from changing any role
 
-**Found by.** The tester of `guards`
+**Found by.** Testing
 
 **Cases.** `guards/long-comments-freeze-roles`
 

@@ -1,6 +1,6 @@
 # A long `EXECUTE` can't be fetched in pieces
 
-**Found by:** the tester of the fixes to sessions. No release had it.
+**Found by:** tests of the fixes to sessions. No release had it.
 
 **Cases:** `repairs/long-execute-cannot-be-fetched`.
 

@@ -1,6 +1,6 @@
 # Deletes beside a long report aborted their node
 
-**Found by:** the tester of `recovery`.
+**Found by:** testing.
 
 **Cases:** `recovery/report-and-deletes-abort-a-node`
 

@@ -1,6 +1,6 @@
 # After a kill, a long log was read again for each block
 
-**Found by** the testers of histories (`histories`) and of the core (`core`).
+**Found by** tests of histories and of the core.
 
 **Cases:** `histories/k5-long-log-is-read-for-each-block`, `core/sliced-replay-stalls`
 

@@ -1,6 +1,6 @@
 # A long log starved an update of 200 rows, and a rollback to a savepoint
 
-**Found by** the testers of the core (`core`) and of histories (`histories`).
+**Found by** tests of the core and of histories.
 
 **Cases:** `core/long-log-starves-small-work`, `histories/update-of-200-rows-starves`, `histories/savepoint-rollback-hangs-under-load`
 

@@ -1,6 +1,6 @@
 # Long lists and deep calls held their worker
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/long-lists-in-code-evict-node`, `strain/runaway-trigger-holds-its-row`
 

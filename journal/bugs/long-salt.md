@@ -1,6 +1,6 @@
 # A verifier with a huge salt let strangers abort a node
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/long-salt-aborts-node`
 

@@ -1,6 +1,6 @@
 # A prepared write that waited changed a new row with the same key
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/long-wait-writes-another-row`, `races/known-k13-key-taken-again`
 

@@ -1,6 +1,6 @@
 # A question about an outcome freed another session's advisory lock
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/look-up-voids-advisory-lock`
 

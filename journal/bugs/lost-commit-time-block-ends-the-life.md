@@ -1,6 +1,6 @@
 # A lost block of commit times ended its node's life
 
-**Found by:** the tester of the repairs to storage.
+**Found by:** tests of the repairs to storage.
 
 **Cases:** `t-late2/lost-commit-time-block-ends-the-life`
 

@@ -1,6 +1,6 @@
 # A `COPY` that loses its node shifts later answers
 
-**Found by.** The testers of the proxy, of the ledger and of the clients.
+**Found by.** Tests of the proxy, of the ledger and of the clients.
 
 **Cases.** `proxy/copy-shifts-later-answers`, `proxy/copy-sent-ahead-gets-57014`, `ledger/proxied-copy-is-called-cancelled`, `proxy/failed-copy-silences-a-listener`,
 `drivers/executemany-silences-a-listener`, `drivers/executemany-leaves-its-session-busy`

@@ -1,6 +1,6 @@
 # A node whose large packets missed the block servers stayed for good
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/lost-large-packets-to-block-servers-go-unnoticed`
 

@@ -1,6 +1,6 @@
 # A client missed its reset, and waited for ever
 
-**Found by.** The tester of histories.
+**Found by.** Tests of histories.
 
 **Cases.** `t-history/lost-reset-strands-a-committer`
 

@@ -1,6 +1,6 @@
 # With one copy, one absent block server could keep every node from starting
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/lost-server-stops-every-node`
 

@@ -1,6 +1,6 @@
 # Open: a lost block of Baton's own trees keeps every node from starting
 
-**Found by:** the fixer of upgrades, and followed up by damaging a lone server's blocks one at a time.
+**Found by:** the work on upgrades, and followed up by damaging a lone server's blocks one at a time.
 
 **Cases:** `store/catalog_sweep.py`
 
@@ -12,6 +12,6 @@ sound tables can't be reached, and a backup fails on such a block, so the way on
 
 **Cause:** A life reads the formats and the roles before it serves, and takes a lock to do so.
 
-**Fix:** None. The catalog and the sequences can't be made again. The locks could be, but only once no member holds one, and that is too delicate a change to make without testers.
+**Fix:** None. The catalog and the sequences can't be made again. The locks could be, but only once no member holds one, and that is too delicate a change to make without independent tests.
 
 **Test:** stories `mending::the_loss_of_a_block_of_table_locks_keeps_no_node_from_starting` is expected to fail.

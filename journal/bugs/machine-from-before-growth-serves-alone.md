@@ -1,6 +1,6 @@
 # A machine from before a growth served alone
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `t-operator/machine-from-before-growth-serves-alone`
 

@@ -1,6 +1,6 @@
 # Two tables' constraints got the same made-up name
 
-**Found by:** the refused work, and the tester of values.
+**Found by:** an unmerged branch, and tests of values.
 
 **Cases:** `values/known_n1_foreign_keys_are_mixed.sql`
 

@@ -1,6 +1,6 @@
 # A statement with tens of thousands of aggregates was refused
 
-**Found by** the fixer of [the meter](statements-hold-their-worker.md).
+**Found by** the work on [the meter](statements-hold-their-worker.md).
 
 **Cases:** none.
 

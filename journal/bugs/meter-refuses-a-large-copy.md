@@ -1,6 +1,6 @@
 # The meter refused to load a large array
 
-**Found by.** A lead of the tester of `t-sql`, in [the meter](statements-hold-their-worker.md), before it was released
+**Found by.** A lead from testing, in [the meter](statements-hold-their-worker.md), before it was released
 
 **Cases.** None.
 

@@ -1,6 +1,6 @@
 # The meter refused `NOT IN` over millions of keys
 
-**Found by.** The tester of `t-sql`, in [the meter](statements-hold-their-worker.md), before it was released
+**Found by.** Testing, in [the meter](statements-hold-their-worker.md), before it was released
 
 **Cases.** `t-sql/meter-refuses-a-large-not-in`
 

@@ -1,6 +1,6 @@
 # A migration's new index disagreed with its own snapshot
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/migration-misreads-own-index`
 

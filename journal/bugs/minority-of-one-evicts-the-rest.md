@@ -1,6 +1,6 @@
 # A node without TCP outlasted all the others
 
-**Found by:** the testers of `network`.
+**Found by:** testing.
 
 **Cases:** `network/minority-of-one-evicts-the-rest`
 

@@ -1,6 +1,6 @@
 # A mirror aborted when it was stopped while copying
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/mirror-aborts-on-sigterm`
 

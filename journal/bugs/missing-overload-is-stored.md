@@ -1,6 +1,6 @@
 # A definition could call an overload that Baton lacks
 
-**Found by.** The tester of values, as a lead.
+**Found by.** Tests of values, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

@@ -1,6 +1,6 @@
 # A restore took the moment with the highest time for the latest
 
-**Found by:** the testers of `restores` and `suspects`.
+**Found by:** testing.
 
 **Cases:** `restores/slow-increment-is-postdated`, `suspects/fast-clock-of-an-increment-hides-the-archive`, `suspects/other-archives-gap-hides-a-moment`
 

@@ -1,6 +1,6 @@
 # A move reads a prepared statement's dates anew
 
-**Found by.** The tester of the suspects.
+**Found by.** Tests of the suspects.
 
 **Cases.** `suspects/move-rereads-a-prepared-literal`
 

@@ -1,6 +1,6 @@
 # A move turned a lost extent into blocks that were never written
 
-**Found by.** The tester of power losses and disk faults.
+**Found by.** Tests of power losses and disk faults.
 
 **Cases.** `power/move-turns-damage-into-blanks`
 

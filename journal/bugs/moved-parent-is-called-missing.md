@@ -1,6 +1,6 @@
 # A parent whose other key moved was called missing
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `races/deferred-check-loses-moved-parent`, `histories/parent-that-moved-is-called-missing`
 

@@ -1,6 +1,6 @@
 # A mirror that moved with an older snapshot exited if it was restarted too soon
 
-**Found by:** the tester of storage.
+**Found by:** tests of storage.
 
 **Cases:** `t-storage/moved-snapshot-exits-after-a-restart`
 

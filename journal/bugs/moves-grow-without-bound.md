@@ -1,6 +1,6 @@
 # A transaction that kept moving its rows grew without bound
 
-**Found by:** the tester of the core, as [a lead](leads-core.md).
+**Found by:** tests of the core, as [a lead](leads-core.md).
 
 **Cases:** None.
 

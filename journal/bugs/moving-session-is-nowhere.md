@@ -1,6 +1,6 @@
 # A session between two nodes is neither counted nor kept out
 
-**Found by.** The testers of the proxy, of the roles and of the suspects.
+**Found by.** Tests of the proxy, of the roles and of the suspects.
 
 **Cases.** `proxy/database-dropped-under-its-client`, `roles/locked-out-session-comes-back`, `suspects/ended-session-resumes`
 

@@ -1,6 +1,6 @@
 # A few names and values were read otherwise than in PostgreSQL
 
-**Found by:** the testers of SQL, values and clients, mostly as leads.
+**Found by:** tests of SQL, values and clients, mostly as leads.
 
 **How it showed:** In a subquery over `other t`, `public.t.id` meant `other`'s column. `_mood` was not the name of an enum's array type. An
 enum could be dropped under a view's `regtype` constant, which then showed a number. `json_to_record` read `{}` as an empty array. Made-up

@@ -1,6 +1,6 @@
 # A role could bring in a name that it had no right to create
 
-**Found by:** the tester of guards, and leads of the repair plan.
+**Found by:** tests of guards, and leads from reading.
 
 **Cases:** `guards/schema-rename-captures-other-role`
 

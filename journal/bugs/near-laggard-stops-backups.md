@@ -1,6 +1,6 @@
 # A nearby replica that had fallen behind stopped backups and archives
 
-**Found by:** the tester of `upkeep`.
+**Found by:** testing.
 
 **Cases:** `upkeep/near-laggard-stops-backups`
 

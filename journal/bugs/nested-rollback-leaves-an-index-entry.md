@@ -1,6 +1,6 @@
 # Two rollbacks left an index entry behind
 
-**Found by:** the tester of `replies`.
+**Found by:** testing.
 
 **Cases:** `replies/nested-rollback-leaves-an-index-entry`
 

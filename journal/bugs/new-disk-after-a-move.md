@@ -1,6 +1,6 @@
 # A new disk was not rebuilt after another mirror had moved
 
-**Found by:** the testers of `storage`.
+**Found by:** testing.
 
 **Cases:** `storage/new-disk-after-a-move`
 

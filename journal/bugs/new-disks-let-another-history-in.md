@@ -1,6 +1,6 @@
 # New disks let a rolled-back set into its old archive
 
-**Found by:** the tester of `rolls`.
+**Found by:** testing.
 
 **Cases:** `rolls/new-disks-let-another-history-in`
 

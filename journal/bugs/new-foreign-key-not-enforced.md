@@ -1,6 +1,6 @@
 # A new foreign key did not bind an open transaction
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/new-foreign-key-not-enforced`
 

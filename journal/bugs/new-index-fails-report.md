@@ -1,6 +1,6 @@
 # An index that was built at repeatable read failed a running report
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/new-index-fails-report`
 

@@ -1,6 +1,6 @@
 # A new partition failed every older snapshot
 
-**Found by.** The tester of `schema`.
+**Found by.** Testing.
 
 **Cases.** `schema/new-partition-aborts-snapshots`
 

@@ -1,6 +1,6 @@
 # A new secret showed which users exist
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/new-secret-tells-unknown-names`
 

@@ -1,6 +1,6 @@
 # A new block server took all of a small database
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/new-server-takes-all-the-data`
 

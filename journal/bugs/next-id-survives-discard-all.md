@@ -1,6 +1,6 @@
 # A next ID named a stranger's transaction
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/next-id-survives-discard-all`
 

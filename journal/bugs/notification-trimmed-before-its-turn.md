@@ -1,6 +1,6 @@
 # A serializable writer's notifications were trimmed before their turn
 
-**Found by:** the tester of `repairs`, by reading. It was never released.
+**Found by:** testing, by reading. It was never released.
 
 **How it showed:** Only in virtual time. A listener that resumed just as its place was about to be trimmed missed a notification, and was not told.
 

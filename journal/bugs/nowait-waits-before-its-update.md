@@ -1,6 +1,6 @@
 # `NOWAIT` waited if its pipeline went on to update the row
 
-**Found by:** the tester of `hot-rows`.
+**Found by:** testing.
 
 **Cases:** `hot-rows/nowait-waits-before-its-update`
 

@@ -1,6 +1,6 @@
 # `NOWAIT` and `SKIP LOCKED` waited in a pipeline
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/nowait-waits-in-pipeline`
 

@@ -1,6 +1,6 @@
 # `NULLIF` of a date and a time gave the wider type
 
-**Found by:** the tester of one session's SQL.
+**Found by:** tests of one session's SQL.
 
 **Cases:** `nullif-changes-type`, whose script was lost.
 

@@ -1,6 +1,6 @@
 # Odd text got another value than in PostgreSQL
 
-**Found by:** the tester of `connectors`.
+**Found by:** testing.
 
 **Cases:** `connectors/wrong_odd_text_is_read_otherwise`
 

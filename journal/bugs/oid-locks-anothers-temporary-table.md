@@ -1,6 +1,6 @@
 # Any role could lock another session's temporary table
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/parameter-locks-others-temporary-table`
 

@@ -1,6 +1,6 @@
 # A log-in that had begun ended as a later role of the same name
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/old-password-opens-new-role`
 

@@ -1,6 +1,6 @@
 # An old change of key refused a key-share lock
 
-**Found by:** the tester of the core, as [a lead](leads-core.md).
+**Found by:** tests of the core, as [a lead](leads-core.md).
 
 **Cases:** None.
 

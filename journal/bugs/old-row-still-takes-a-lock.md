@@ -1,6 +1,6 @@
 # An addition still locked some rows that were older than its column
 
-**Found by:** the tester of `audits`.
+**Found by:** testing.
 
 **Cases:** `audits/old-row-still-takes-a-lock`
 

@@ -1,6 +1,6 @@
 # The catalogs took a column's old serial sequence for its identity's
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/dump-mistakes-old-serial-for-identity`
 

@@ -1,6 +1,6 @@
 # A unique index that 0.3.0 had set aside took a duplicate
 
-**Found by.** The list of known issues. The tester of the operator's tools and the fixer both found the interrupted drop and the false duplicate.
+**Found by.** The list of known issues. Tests of the operator's tools and the work on the fix both found the interrupted drop and the false duplicate.
 
 **Cases.** `stopped-drop-opens-a-set-aside-index` and `set-aside-index-reports-a-false-duplicate`.
 

@@ -1,6 +1,6 @@
 # An old snapshot of a hot row held its worker
 
-**Found by.** The tester of `rows`
+**Found by.** Testing
 
 **Cases.** `rows/old-snapshot-holds-its-worker`
 

@@ -1,6 +1,6 @@
 # An older folder that was grown at once went unnoticed
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `t-operator/older-folder-grows-unnoticed`
 
@@ -12,7 +12,7 @@ and could have a new ID and a second seat before their next try.
 
 **Fix:** It checks their witnesses meanwhile, and gives them half a second before it grows.
 
-**Test:** `an_older_folder_that_is_to_grow_is_stopped_by_a_member_that_saw_more` failed without the fix. The tester's lead, a rollback after a growth that
+**Test:** `an_older_folder_that_is_to_grow_is_stopped_by_a_member_that_saw_more` failed without the fix. A lead, a rollback after a growth that
 was put off, is covered by [another fix](machine-from-before-growth-serves-alone.md), and has the test after it.
 
 **Cost:** Commits pause up to half a second longer when a server grows.

@@ -1,6 +1,6 @@
 # One address in `--mirrors` made a database on every machine
 
-**Found by:** the testers of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `one-address-makes-stray-databases`. Its script was lost, so it was reproduced from the name.
 

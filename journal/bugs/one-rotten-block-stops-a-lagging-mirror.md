@@ -1,6 +1,6 @@
 # Open: one rotten block keeps a lagging mirror from voting
 
-**Found by:** the tester of disks.
+**Found by:** tests of disks.
 
 **Cases:** `t-disks/one-rotten-block-stops-a-lagging-mirror`, which fails, and `t-last/sound-copy-is-overwritten`, which any fix must pass too.
 
@@ -9,7 +9,7 @@ the third never voted, so the block could not be retired and backups failed.
 
 **Cause:** A mirror that has had a seat stores a lost page only for a block that it has never had, and only once both others have called it damaged.
 
-**Fix:** Tried, and undone before any release. 94b7ae8 had the mirror store a lost page over its older version, if each remaining mirror had a later one that was damaged. The tester of that
+**Fix:** Tried, and undone before any release. 94b7ae8 had the mirror store a lost page over its older version, if each remaining mirror had a later one that was damaged. Tests of that
 change showed that it lost confirmed rows. The later version may never have been confirmed, and the older one with the log then still has every commit, which `--sole-survivor` can
 get at. A wait is better than that loss. A right fix has to let the mirror vote and keep its older version.
 

@@ -1,6 +1,6 @@
 # One damaged table kept an upgraded database from serving
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `t-tools/upgrade-never-serves-past-a-damaged-definition`, `t-tools/upgrade-never-serves-past-a-freed-value`
 

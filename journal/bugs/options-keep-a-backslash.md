@@ -1,6 +1,6 @@
 # Start-up options keep a backslash
 
-**Found by:** the tester of suspected faults.
+**Found by:** tests of suspected faults.
 
 **Cases:** `suspects/options-keep-a-backslash`.
 

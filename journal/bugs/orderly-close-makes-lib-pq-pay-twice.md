@@ -1,6 +1,6 @@
 # lib/pq sent a committed statement again
 
-**Found by.** The tester of `sessions`.
+**Found by.** Testing.
 
 **Cases.** `sessions/go-sql-pays-twice`
 

@@ -1,6 +1,6 @@
 # A child that moved was left without its parent
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `races/orphan-when-child-is-updated`, `histories/orphan-when-child-moves-in-an-index`, `races/orphan-when-child-key-moves`, `histories/orphan-when-child-changes-its-key`
 

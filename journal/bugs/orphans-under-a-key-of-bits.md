@@ -1,6 +1,6 @@
 # A parent of type `bit(n)` found no children of type `bit varying`
 
-**Found by.** The tester of `reports`.
+**Found by.** Testing.
 
 **Cases.** `reports/wrong_orphans_under_a_bit_key.sql`, `reports/refused_keys_of_kindred_types.sql`
 

@@ -1,6 +1,6 @@
 # `WHEN OTHERS` misses a limit that PostgreSQL shares
 
-**Found by:** the tester of the fixes to sessions. No release had it.
+**Found by:** tests of the fixes to sessions. No release had it.
 
 **Cases:** `repairs/others-misses-a-shared-limit.sql`.
 

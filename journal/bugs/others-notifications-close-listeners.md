@@ -1,6 +1,6 @@
 # A burst of notifications closes other channels' listeners
 
-**Found by:** the testers of `outages`, `replies`, `reported` and `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/burst-ends-unrelated-listeners`, `reported/others-notifications-end-a-listener`, `replies/others-notifications-close-a-listener`, `outages/outage-hides-a-notification`
 

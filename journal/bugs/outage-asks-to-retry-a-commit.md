@@ -1,6 +1,6 @@
 # An outage asks for a retry of a call that has committed
 
-**Found by:** the tester of waits, from seed 7300111.
+**Found by:** tests of waits, from seed 7300111.
 
 **Cases:** `waits/outage-asks-to-retry-a-commit`.
 

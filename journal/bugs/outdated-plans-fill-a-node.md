@@ -1,6 +1,6 @@
 # Outdated and unshared plans filled a small node
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **How it showed:** On a node of 256 MiB under DDL, 40 sessions with 100 prepared joins each got `53200` for about a quarter of their statements.
 

@@ -1,6 +1,6 @@
 # Storage kept every packed segment of a hold open
 
-**Found by:** the tester of the fix for `hold-counts-padding.md`, by reading it.
+**Found by:** tests of the fix for `hold-counts-padding.md`, by reading it.
 
 **Cases:** None. It takes millions of small commits behind a stalled archive, and was shown only in virtual time.
 

@@ -1,6 +1,6 @@
 # The cluster page hid a filling disk, and blamed the sound node
 
-**Found by.** A tester of the page, in a real browser.
+**Found by.** Tests of the page, in a real browser.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Nothing but a log showed that a disk is full
 
-**Found by:** the tester of `upgrades`.
+**Found by:** testing.
 
 **Cases:** `upgrades/page-is-green-on-a-full-disk`
 

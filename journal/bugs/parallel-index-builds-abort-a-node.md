@@ -1,6 +1,6 @@
 # Eight index builds at once aborted a small node
 
-**Found by.** The tester of upgrades.
+**Found by.** Tests of upgrades.
 
 **Cases.** `parallel-index-builds-abort-a-node`
 

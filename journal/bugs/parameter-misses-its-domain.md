@@ -1,6 +1,6 @@
 # A parameter of a domain was cut short, or not rounded
 
-**Found by.** The testers of `routines` and `drivers`, and the review.
+**Found by.** Testing, and the review.
 
 **Cases.** `routines/wrong_domain_parameter_is_cut.sql`, `review/wrong_declared_domain_skips_its_modifier.sql`, `drivers/wrong_inferred_domain_parameter_is_not_rounded.sql`
 

@@ -1,6 +1,6 @@
 # A child locked its parent before its statement ended
 
-**Found by.** The tester of `forms`.
+**Found by.** Testing.
 
 **Cases.** `forms/parent-is-locked-before-its-statement-ends`
 

@@ -1,6 +1,6 @@
 # A partition's row did not convert to its parent's type
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/refused_partition_row_as_parent_row.sql`
 

@@ -1,6 +1,6 @@
 # One passing failure of the store ended a backup, or made a gap
 
-**Found by:** the testers of `restores` and `reported`.
+**Found by:** testing.
 
 **Cases:** `restores/full-folder-breaks-the-archive`, `reported/store-says-try-again`
 

@@ -1,6 +1,6 @@
 # Recovery never tried a failed read again
 
-**Found by:** the testers of `storage`. The failed read of a log was a lead.
+**Found by:** testing. The failed read of a log was a lead.
 
 **Cases:** `storage/passing-read-error-pins-the-journal`
 

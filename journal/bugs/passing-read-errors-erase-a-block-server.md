@@ -1,6 +1,6 @@
 # Passing read errors at a block server's start had its blocks overwritten
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/passing-read-errors-erase-a-block-server`
 

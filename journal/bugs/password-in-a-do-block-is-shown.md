@@ -1,6 +1,6 @@
 # `pg_stat_activity` showed a password in a `DO` block
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/password-in-do-block-is-shown`
 

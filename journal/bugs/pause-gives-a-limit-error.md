@@ -1,6 +1,6 @@
 # A pause of the node was taken for a slow row
 
-**Found by.** A tester, whose script was lost
+**Found by.** A test, whose script was lost
 
 **Cases.** None. The test below repeats it.
 

@@ -1,6 +1,6 @@
 # Reading `pg_locks` beside millions of advisory locks evicted the reader's node
 
-**Found by.** The tester of `guards`
+**Found by.** Testing
 
 **Cases.** `guards/pg-locks-evicts-node`
 

@@ -1,6 +1,6 @@
 # A pid from before a restart named a stranger
 
-**Found by:** the tester of `histories`, by reading.
+**Found by:** testing, by reading.
 
 **Cases:** None but the test.
 

@@ -1,6 +1,6 @@
 # A pipeline kept giving up its turn at a row
 
-**Found by:** the audit (K1), and the tester of `histories`.
+**Found by:** the audit, and testing.
 
 **Cases:** `histories/k1-pipeline-loses-its-turn`
 

@@ -1,6 +1,6 @@
 # A pipeline that begins with `set_config` passes for a pool's reset
 
-**Found by:** the tester of `tenants`.
+**Found by:** testing.
 
 **Cases:** `tenants/tenant-pipeline-outstays-a-stop`, `tenants/failover-closes-a-tenants-pipeline`
 

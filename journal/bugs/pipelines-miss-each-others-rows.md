@@ -1,6 +1,6 @@
 # Two pipelines behind one row miss each other's new rows
 
-**Found by:** the tester of additions.
+**Found by:** tests of additions.
 
 **How it showed:** Two pipelines added to one row. Each then inserted a row, and updated the other's. Both got `UPDATE 0` and committed, which no order explains.
 

@@ -1,6 +1,6 @@
 # A portal saw commits made between two fetches
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/portal-snapshot-too-late`
 

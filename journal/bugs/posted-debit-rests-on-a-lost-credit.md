@@ -1,6 +1,6 @@
 # A posted debit rested on a credit that was then lost
 
-**Found by:** the tester of additions, by reading.
+**Found by:** tests of additions, by reading.
 
 **How it showed:** A balance of 100 with a floor of 0 ended at -50. A credit of 50 on the row's home had begun to commit, another node's debit of 150 was admitted
 and committed, and the home died.

@@ -1,6 +1,6 @@
 # A payment queues behind the waiters for its own new row
 
-**Found by:** the tester of the core. It is in 0.7.0 too.
+**Found by:** tests of the core. It is in 0.7.0 too.
 
 **Cases:** `poster-queues-for-its-own-row`
 

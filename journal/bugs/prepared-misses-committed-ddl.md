@@ -1,6 +1,6 @@
 # A prepared statement in a block missed changes of schemas and enums
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/prepared-misses-committed-ddl`
 

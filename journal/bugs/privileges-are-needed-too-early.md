@@ -1,6 +1,6 @@
 # Privileges were needed to prepare a statement or to store a view
 
-**Found by.** The testers of `roles` and `upgrades`.
+**Found by.** Testing.
 
 **Cases.** `roles/parse-needs-the-privileges`, `upgrades/dump-loses-a-view-of-a-view`
 

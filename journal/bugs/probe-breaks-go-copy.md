@@ -1,6 +1,6 @@
 # A COPY from lib/pq failed if it had to wait
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `t-clients/probe-breaks-go-copy`
 

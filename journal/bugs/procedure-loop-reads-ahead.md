@@ -1,6 +1,6 @@
 # A procedure's loop read ahead, and could end a writing query's transaction
 
-**Found by.** The testers of `routines` and `reported`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_procedure_loop_reads_ahead.sql`, `reported/accepted_rollback_in_writing_loop.sql`
 

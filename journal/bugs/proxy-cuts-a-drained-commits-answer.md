@@ -1,6 +1,6 @@
 # HAProxy's reset cut a drained node's last answer short
 
-**Found by.** The tester of the fixes to the proxy, membership and upgrades.
+**Found by.** Tests of the fixes to the proxy, membership and upgrades.
 
 **Cases.** `proxy-cuts-a-drained-commits-answer`
 

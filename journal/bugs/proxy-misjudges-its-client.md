@@ -1,6 +1,6 @@
 # The proxy takes a slow client for a lost node, and a lost client for a slow one
 
-**Found by.** The tester of the proxy.
+**Found by.** Tests of the proxy.
 
 **Cases.** `proxy/rerun-after-a-hang-up`, `proxy/drain-resets-a-slow-reader`, `proxy/slow-reader-loses-its-transaction`
 

@@ -1,6 +1,6 @@
 # The proxy sends sessions to nodes that it has not verified
 
-**Found by.** The tester of the suspects.
+**Found by.** Tests of the suspects.
 
 **Cases.** `suspects/bound-password-passes-a-false-node`
 

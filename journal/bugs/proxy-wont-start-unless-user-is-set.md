@@ -1,6 +1,6 @@
 # Open: HAProxy 2.6 won't start as an ordinary user with no `USER`
 
-**Found by.** The tester of the fixes to the proxy, membership and upgrades.
+**Found by.** Tests of the fixes to the proxy, membership and upgrades.
 
 **Cases.** `proxy-wont-start-unless-user-is-set`
 

@@ -1,6 +1,6 @@
 # Partly open: a client never hears of HAProxy's lost reset
 
-**Found by.** The tester of the fixes to the proxy, membership and upgrades.
+**Found by.** Tests of the fixes to the proxy, membership and upgrades.
 
 **Cases.** `proxys-lost-reset-strands-its-clients`
 

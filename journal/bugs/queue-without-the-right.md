@@ -1,6 +1,6 @@
 # A role could queue for a lock that it had no right to
 
-**Found by:** the tester of guards.
+**Found by:** tests of guards.
 
 **Cases:** `guards/truncate-cascade-queues-without-right`
 

@@ -1,6 +1,6 @@
 # A cancel or a timeout misses an errand in its home's queue
 
-**Found by:** the tester of crowds.
+**Found by:** tests of crowds.
 
 **Cases:** `crowds/queued-errand-ignores-its-timeout`, `crowds/queued-errand-pays-after-its-cancel`.
 

@@ -1,6 +1,6 @@
 # Queueing thousands of triggers got a node evicted
 
-**Found by.** The tester of `strain`.
+**Found by.** Testing.
 
 **Cases.** `strain/queued-triggers-evict-node`
 

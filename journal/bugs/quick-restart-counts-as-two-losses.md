@@ -1,6 +1,6 @@
 # A quick restart counts as two lost nodes
 
-**Found by.** The simulator's `Continuity` checker, in several seeds. The tester of the waits traced them.
+**Found by.** The simulator's `Continuity` checker, in several seeds. Tests of the waits traced them.
 
 **How it showed.** A pipeline through the proxy got `40001`, and then its connection was closed, though only two nodes had died under it. Nothing was lost or done twice.
 

@@ -1,6 +1,6 @@
 # A serializable report got `40001` for a temporary table or a `NOTIFY`
 
-**Found by:** the testers of `reported` and `replies`.
+**Found by:** testing.
 
 **Cases:** `reported/read-only-report-gets-40001`, `replies/read-only-serializable-gets-40001`
 

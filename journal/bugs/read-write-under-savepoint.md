@@ -1,6 +1,6 @@
 # `READ WRITE` was accepted under a savepoint, and `replication=false` was refused
 
-**Found by:** the testers of sessions and of clients, as leads.
+**Found by:** tests of sessions and of clients, as leads.
 
 **How it showed:** A read-only transaction could become writable under a savepoint, before its first query. A client that sent
 `replication=false` could not log in.

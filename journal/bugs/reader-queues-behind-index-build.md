@@ -1,6 +1,6 @@
 # A request waited behind waiters that it had no conflict with
 
-**Found by:** the tester of the fixes to rows, locks and definitions. The first form came with [the reader's place in the queue](table-lockers-starve-readers.md).
+**Found by:** tests of the fixes to rows, locks and definitions. The first form came with [the reader's place in the queue](table-lockers-starve-readers.md).
 
 **Cases:** `reader-queues-behind-index-build`
 

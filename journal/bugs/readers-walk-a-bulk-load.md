@@ -1,6 +1,6 @@
 # Readers walk through a bulk load that they cannot see
 
-**Found by:** the testers of `recovery` and `waits`.
+**Found by:** testing.
 
 **Cases:** `recovery/serializable-commit-reads-a-dead-load`, `recovery/scan-chases-a-load`, `waits/dead-load-slows-an-index-scan`, `waits/dead-load-among-old-keys`
 

@@ -1,6 +1,6 @@
 # A cold start sets a reader's time back
 
-**Found by:** the tester of the cluster's time.
+**Found by:** tests of the cluster's time.
 
 **Cases:** none.
 

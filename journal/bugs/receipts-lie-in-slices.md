@@ -1,6 +1,6 @@
 # An outage of block servers stops proxied sessions that need none
 
-**Found by:** the tester of `outages`.
+**Found by:** testing.
 
 **Cases:** `outages/outage-strands-proxied-sessions`, `outages/outage-refuses-proxied-commits`
 

@@ -1,6 +1,6 @@
 # A re-check overwrote the row that an aggregate had read ahead
 
-**Found by.** The tester of `reports`.
+**Found by.** Testing.
 
 **Cases.** `reports/wait-corrupts-exists-totals`
 

@@ -1,6 +1,6 @@
 # Records whose fields differ in type were sorted and grouped by those types
 
-**Found by:** the fixer of [their comparison](records-of-unlike-types.md), as a lead.
+**Found by:** the work on [their comparison](records-of-unlike-types.md), as a lead.
 
 **How it showed:** `ORDER BY` put `(1,5)` before `(1,4.0)`, `DISTINCT` kept `(1,5)` beside `(1,5.0)`, and `array_position`, `@>` and `max`
 erred likewise. PostgreSQL gives `42804`.

@@ -1,6 +1,6 @@
 # Records whose fields differ in type were called unequal
 
-**Found by** the tester of one session's SQL (`sql`).
+**Found by** tests of one session's SQL.
 
 **Cases:** `sql/wrong_records_of_unlike_types.sql`
 

@@ -1,6 +1,6 @@
 # A backup that storage refused could not be run again
 
-**Found by:** the tester of the fix for [two backups in one place](two-backups-take-one-place.md), before its release.
+**Found by:** tests of the fix for [two backups in one place](two-backups-take-one-place.md), before its release.
 
 **Cases:** `repairs/failed-backup-keeps-its-place`
 

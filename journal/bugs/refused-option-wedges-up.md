@@ -1,6 +1,6 @@
 # A refused `--block-servers` kept `baton up` from starting again
 
-**Found by.** The tester of upgrades and deployments.
+**Found by.** Tests of upgrades and deployments.
 
 **Cases.** `upgrades/refused-option-wedges-up`
 

@@ -1,8 +1,8 @@
 # JDBC's autosave lost a row when its savepoint was refused
 
-**Found by:** the tester of the clients.
+**Found by:** tests of the clients.
 
-**Cases:** `t-drivers/refused-savepoint-loses-a-row`, `refused-release-commits-silently`, and `t-late/savepoint-refused-at-parse-loses-a-row` from the tester of this fix
+**Cases:** `t-drivers/refused-savepoint-loses-a-row`, `refused-release-commits-silently`, and `t-late/savepoint-refused-at-parse-loses-a-row` from tests of this fix
 
 **How it showed:** While a node's heap was full, a transaction with `autosave=always` committed without an insert that had succeeded. And if the `Parse` of a `RELEASE` was
 refused, `COMMIT` said `ROLLBACK` with no error.

@@ -1,6 +1,6 @@
 # A refused `SET TRANSACTION` lowers the isolation
 
-**Found by:** the tester of replies.
+**Found by:** tests of replies.
 
 **Cases:** `replies/refused-set-lowers-the-isolation`.
 

@@ -1,6 +1,6 @@
 # `regclass` named the relation that had the name at the snapshot
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/regclass-names-old-relation`
 

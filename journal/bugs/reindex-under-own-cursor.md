@@ -1,6 +1,6 @@
 # `REINDEX` succeeded under the session's own cursor
 
-**Found by.** The tester of `sql`
+**Found by.** Testing
 
 **Cases.** `sql/accepted_index_ddl_under_cursor.sql`, its first half
 

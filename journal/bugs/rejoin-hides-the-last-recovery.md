@@ -1,6 +1,6 @@
 # A rejoin hid the last recovery
 
-**Found by:** the testers of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `rejoin-hides-the-last-recovery`. Its script was lost, so it was reproduced from the name.
 

@@ -1,6 +1,6 @@
 # Release 0.3.0 could join a cluster of the next release, and open its data
 
-**Found by** the tester `t-proxy`.
+**Found by** testing.
 
 **Cases:** `t-proxy/release-0.3.0-serves-beside-the-new-one`
 

@@ -1,6 +1,6 @@
 # Versions that no savepoint needed counted against their limit
 
-**Found by.** The tester of `rows`
+**Found by.** Testing
 
 **Cases.** `rows/released-savepoints-fill-the-shelf`
 

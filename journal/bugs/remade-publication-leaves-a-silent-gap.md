@@ -1,6 +1,6 @@
 # A publication that was dropped and made again left a silent gap
 
-**Found by:** a tester of the change feed, before its first release.
+**Found by:** tests of the change feed, before its first release.
 
 **Cases:** none.
 

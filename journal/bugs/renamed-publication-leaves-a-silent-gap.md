@@ -1,6 +1,6 @@
 # A renamed publication left a silent gap
 
-**Found by:** the tester of the change feed, before its first release.
+**Found by:** tests of the change feed, before its first release.
 
 **Cases:** none.
 

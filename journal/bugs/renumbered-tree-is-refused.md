@@ -1,6 +1,6 @@
 # Renumbering a table that refers to itself was refused
 
-**Found by:** the tester of the fixes to rows, locks and definitions.
+**Found by:** tests of the fixes to rows, locks and definitions.
 
 **Cases:** `refused_renumbering_of_a_tree.sql`
 

@@ -1,6 +1,6 @@
 # `baton check` missed a lost inner or overflow block of passing state
 
-**Found by:** the tester of `levels`.
+**Found by:** testing.
 
 **Cases:** `levels/damaged-inner-notification-block-stays`, `levels/damaged-long-receipt-ends-backups`
 

@@ -1,6 +1,6 @@
 # A step of a migration that an enum had been through already was refused
 
-**Found by.** The tester of the drivers.
+**Found by.** Tests of the drivers.
 
 **Cases.** `repeated-enum-migration-is-refused`
 

@@ -1,6 +1,6 @@
 # What follows a commit is run again as if for the first time
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `drivers/setval-behind-a-commit-runs-twice`, `drivers/cancel-behind-a-commit-is-lost`, `drivers/idle-time-times-out-a-rerun`
 

@@ -1,6 +1,6 @@
 # A rerun takes a pipeline's whole time off each statement's timeout
 
-**Found by:** the tester of `tenants`.
+**Found by:** testing.
 
 **Cases:** `tenants/rerun-charges-each-statement-for-all`
 

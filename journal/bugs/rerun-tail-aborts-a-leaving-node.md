@@ -1,6 +1,6 @@
 # A tail that is run again aborts a node that its session is to leave
 
-**Found by.** The tester of the proxy.
+**Found by.** Tests of the proxy.
 
 **Cases.** `proxy/joining-node-aborts-the-others`, `proxy/drain-aborts-its-node`
 

@@ -1,6 +1,6 @@
 # A pipeline's additions were made again after a later commit, yet it missed a new row
 
-**Found by:** a search for the mistake of [a handed-back errand](second-run-misses-a-row-it-saw.md) elsewhere, and the tester of `repairs`. It is in no release.
+**Found by:** a search for the mistake of [a handed-back errand](second-run-misses-a-row-it-saw.md) elsewhere, and testing. It is in no release.
 
 **Cases:** `repairs/tail-is-overtaken-after-a-lost-row`
 

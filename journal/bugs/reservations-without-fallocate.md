@@ -1,6 +1,6 @@
 # Without `fallocate`, a reservation held no room, and could cut off blocks
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/reservation-cuts-off-blocks`, `disks/full-disk-without-fallocate`
 

@@ -1,6 +1,6 @@
 # A fault's error behind a commit made applications pay twice
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/asyncpg-pool-pays-twice`, `clients/retryable-error-behind-a-commit`
 
@@ -11,7 +11,7 @@ got `40001`. The driver raised that for the whole call, and the application paid
 close the connection.
 
 **Fix.** A session ends with its node's life (`sql/src/session/parting.rs`). It says `57P01` only inside a block with no commit
-unanswered, and otherwise just closes. Keeping sessions would need a list of harmless statements, and two testers found six shapes
+unanswered, and otherwise just closes. Keeping sessions would need a list of harmless statements, and two rounds of tests found six shapes
 in an hour.
 
 **Test.** sql `lives::a_session_outside_a_block_ends_with_its_life_and_without_a_word` and

@@ -1,6 +1,6 @@
 # A reset watch can end a living proxy's sessions
 
-**Found by:** the tester of [the fix for dead proxies](reset-watch-hides-a-dead-proxy.md), which caused it.
+**Found by:** tests of [the fix for dead proxies](reset-watch-hides-a-dead-proxy.md), which caused it.
 
 **Cases:** `repairs/reset-watch-ends-a-living-proxys-sessions`
 

@@ -1,6 +1,6 @@
 # A restore disowned the IDs from after an override
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `restore-after-an-override-disowns-ids`
 

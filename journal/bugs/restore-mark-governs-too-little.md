@@ -1,6 +1,6 @@
 # A killed restore's folder was served, or could not be restored into
 
-**Found by:** the tester of `restores`.
+**Found by:** testing.
 
 **Cases:** `restores/up-hides-a-restore`, `restores/killed-restore-cannot-be-rerun`
 

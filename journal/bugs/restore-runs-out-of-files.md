@@ -1,6 +1,6 @@
 # A restore ran out of open files
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/restore-runs-out-of-files`
 

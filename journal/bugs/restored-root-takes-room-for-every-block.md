@@ -1,6 +1,6 @@
 # A restore gave the root room for its block servers' blocks
 
-**Found by:** the tester of the fixes for full disks.
+**Found by:** tests of the fixes for full disks.
 
 **Cases:** `repairs/restored-root-takes-room-for-every-block`
 

@@ -1,6 +1,6 @@
 # A retaken key answered for the snapshot's row
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `races/snapshot-mixes-reinserted-key`, `histories/retaken-key-answers-for-the-old-row`
 

@@ -1,6 +1,6 @@
 # Changing a type or dropping an index locked every child table
 
-**Found by:** the tester of the fixes to rows, locks and definitions.
+**Found by:** tests of the fixes to rows, locks and definitions.
 
 **Cases:** `retype-locks-the-children`
 

@@ -1,6 +1,6 @@
 # A check or an index changed its meaning with its column's type
 
-**Found by:** the tester of one session's SQL.
+**Found by:** tests of one session's SQL.
 
 **Cases:** `sql/wrong_division_after_retype.sql`, `sql/refused_retype_under_implicit_cast.sql`
 

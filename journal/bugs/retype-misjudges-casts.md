@@ -1,6 +1,6 @@
 # Three checks took other rows than PostgreSQL's after a change of type
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `wrong_check_after_retype.sql`
 

@@ -1,6 +1,6 @@
 # A `REVOKE` did not reach an open transaction
 
-**Found by.** The tester of `guards`
+**Found by.** Testing
 
 **Cases.** `guards/revoke-misses-open-transaction`
 

@@ -1,6 +1,6 @@
 # A `REVOKE` on all built-in objects succeeded and did nothing
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/revoke-on-built-ins-does-nothing`
 

@@ -1,6 +1,6 @@
 # A source whose disk was put back left a gap
 
-**Found by:** the tester of `baton follow`, before its first release.
+**Found by:** tests of `baton follow`, before its first release.
 
 **Cases:** none.
 

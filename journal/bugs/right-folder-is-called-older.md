@@ -1,6 +1,6 @@
 # The right folder was called older
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/right-folder-is-called-older`
 

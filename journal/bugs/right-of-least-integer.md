@@ -1,6 +1,6 @@
 # `right` with the least integer kept the whole string
 
-**Found by** the tester who reran the older checks (`known`).
+**Found by** a rerun of the older checks.
 
 **Cases:** `known/wrong_right_of_least_integer.sql`
 

@@ -1,6 +1,6 @@
 # A statement that waited gave rights to a role that had lost the name
 
-**Found by:** leads of the repair plan.
+**Found by:** leads from reading.
 
 **Cases:** None.
 

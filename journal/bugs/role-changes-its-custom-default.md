@@ -1,6 +1,6 @@
 # A role could change the custom default that a superuser had given it
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/role-changes-its-pinned-custom-default`
 

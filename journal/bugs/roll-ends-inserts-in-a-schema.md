@@ -1,6 +1,6 @@
 # An upgrade set aside a sound index whose function needs its schema on the path
 
-**Found by.** The tester of the guard of indexes on functions.
+**Found by.** Tests of the guard of indexes on functions.
 
 **Cases.** `repairs/roll-ends-inserts-in-a-schema`
 

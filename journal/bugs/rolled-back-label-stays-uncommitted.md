@@ -1,6 +1,6 @@
 # A committed label was refused in place of one that had been rolled back
 
-**Found by.** The tester of the drivers.
+**Found by.** Tests of the drivers.
 
 **Cases.** None.
 

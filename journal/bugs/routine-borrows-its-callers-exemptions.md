@@ -1,6 +1,6 @@
 # A routine that is not volatile borrowed its caller's exemptions
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_stable_trigger_sees_later_writes.sql`, `routines/cascade-trigger-skews-serializable`
 

@@ -1,6 +1,6 @@
 # A routine never saw a change of the catalog
 
-**Found by.** The tester of `applications`.
+**Found by.** Testing.
 
 **Cases.** `applications/routine-keeps-an-old-catalog`
 

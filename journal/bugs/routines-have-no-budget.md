@@ -1,6 +1,6 @@
 # Routines' variables and stacks could abort a node
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/variables-abort-node`, `strain/recursion-stacks-abort-node`
 

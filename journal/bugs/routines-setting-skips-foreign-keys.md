@@ -1,6 +1,6 @@
 # A routine's setting gave any caller a superuser's right
 
-**Found by:** the tester of `baton follow`.
+**Found by:** tests of `baton follow`.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # A row was read by a later layout of its type
 
-**Found by.** The testers of `routines` and `suspects`.
+**Found by.** Testing.
 
 **Cases.** `routines/crash_argument_outlives_its_type.sql`, `suspects/wrong_held_cursor_shifts_fields.sql`
 

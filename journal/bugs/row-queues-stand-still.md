@@ -1,6 +1,6 @@
 # A deadlock through a table lock went without a victim
 
-**Found by:** fresh seeds of the simulator, at 1bb3afd. The testers of the clients and of the core then showed it on real processes, with no fault.
+**Found by:** fresh seeds of the simulator, at 1bb3afd. Tests of the clients and of the core then showed it on real processes, with no fault.
 
 **Cases:** Seeds 6000498, 6000546 and 6000910, the three that failed of 1,000 from 6000000. `t-drivers/deadlock-with-a-migration-is-never-found`.
 

@@ -1,6 +1,6 @@
 # A listing that broke off ended a restore
 
-**Found by:** the tester of `operator`, as a lead.
+**Found by:** testing, as a lead.
 
 **Cases:** None but the test.
 

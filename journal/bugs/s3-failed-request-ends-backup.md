@@ -1,6 +1,6 @@
 # One spoiled upload ended a backup
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/s3-failed-request-ends-backup`
 

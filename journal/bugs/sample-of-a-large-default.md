@@ -1,6 +1,6 @@
 # Statistics of a column with a large default aborted every node
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/statistics-abort-every-node`
 

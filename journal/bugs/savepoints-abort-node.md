@@ -1,6 +1,6 @@
 # Savepoints used up a node's memory
 
-**Found by.** The tester of `guards`.
+**Found by.** Testing.
 
 **Cases.** `guards/savepoints-abort-node`
 

@@ -1,6 +1,6 @@
 # The search for an echo ends sound sessions
 
-**Found by.** The tester of the proxy.
+**Found by.** Tests of the proxy.
 
 **Cases.** `proxy/large-request-in-pipeline-ends-session`, `proxy/rerun-of-large-request-ends-session`, `proxy/terminate-behind-pipeline-panics`
 

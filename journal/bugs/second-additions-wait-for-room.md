@@ -1,6 +1,6 @@
 # A crowd that adds twice to one row waits for room that only it can make
 
-**Found by:** the tester of reservable columns.
+**Found by:** tests of reservable columns.
 
 **How it shows:** 800 sessions on three nodes each added to one reservable balance, paused for 1 s, set a savepoint and added again. With a `lock_timeout` of 5 s,
 121 committed, 677 got `55P03` and two got `40P01`. Without the savepoint, all 800 committed in 2.4 s. Under the row's lock they would run one after another.

@@ -1,6 +1,6 @@
 # A block server with a running one's address had that one drained
 
-**Found by.** The tester of suspects from reading the code.
+**Found by.** Tests of suspects from reading the code.
 
 **Cases.** `suspects/second-advertiser-ousts-a-sound-server`
 

@@ -1,6 +1,6 @@
 # A second lock of a partition's row panicked
 
-**Found by.** The testers of `schema` and `reports`.
+**Found by.** Testing.
 
 **Cases.** `schema/second-lock-of-a-partitions-row-panics`, `reports/second-lock-of-a-partitioned-row-panics`
 

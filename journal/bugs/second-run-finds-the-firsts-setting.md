@@ -1,6 +1,6 @@
 # A rerouted call found a setting that its first run had named
 
-**Found by:** a tester of rerouted calls, before any release.
+**Found by:** tests of rerouted calls, before any release.
 
 **How it showed:** A routine wrote a row only while `current_setting('app.greeted', true)` was null, and then set it. Rerouted, it found an empty text, and committed without the row.
 

@@ -1,6 +1,6 @@
 # A second run met the locks of its own first run
 
-**Found by:** a tester of forwarded calls, for advisory locks. Rows' locks were then tried, whose cause is in 0.8.0 too.
+**Found by:** tests of forwarded calls, for advisory locks. Rows' locks were then tried, whose cause is in 0.8.0 too.
 
 **How it showed:** A payment began with `pg_try_advisory_xact_lock` of a key that nobody else used. Its node died while it was forwarded, the proxy ran it again, and it answered that another was paying. Likewise, `SKIP LOCKED` passed over the job that its own first run had taken, and `NOWAIT` failed.
 

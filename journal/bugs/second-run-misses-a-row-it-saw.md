@@ -1,6 +1,6 @@
 # After a decline, an update missed a row that its transaction had just read
 
-**Found by:** the tester of `repairs`, as a lead. It came with [another fix](declined-errand-pays-another-row.md), and is in no release.
+**Found by:** testing, as a lead. It came with [another fix](declined-errand-pays-another-row.md), and is in no release.
 
 **Cases:** `suspects/declined-errand-pays-another-row`
 

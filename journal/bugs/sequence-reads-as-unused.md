@@ -1,6 +1,6 @@
 # A sequence read as unused after `ALTER SEQUENCE`
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/sequence-reads-as-unused`
 

@@ -1,6 +1,6 @@
 # A partitioned table's serial column could not be dropped
 
-**Found by.** The tester of `schema`.
+**Found by.** Testing.
 
 **Cases.** `schema/refused_drop_serial_of_parent.sql`
 

@@ -1,6 +1,6 @@
 # Serializable forgot that an insert had found its key free
 
-**Found by:** the tester of `histories`, once, in a replay of serializable commits on PostgreSQL.
+**Found by:** testing, once, in a replay of serializable commits on PostgreSQL.
 
 **Cases:** `histories/serializable-forgets-a-free-key`
 

@@ -1,6 +1,6 @@
 # Serializable forgot what a foreign key's check had shown
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `races/serializable-forgets-reads`
 

@@ -1,6 +1,6 @@
 # A serializable read was not checked once its table had been truncated
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/serializable-forgets-reads`, its second half
 

@@ -1,6 +1,6 @@
 # A serializable report's commit held up every notifying payment
 
-**Found by:** the tester of `audits`.
+**Found by:** testing.
 
 **Cases:** `audits/serializable-report-holds-notifying-payments`
 

@@ -1,6 +1,6 @@
 # `set_config` with a NULL kept the old value
 
-**Found by.** The testers of `sessions` and `values`.
+**Found by.** Testing.
 
 **Cases.** `sessions/set-config-null-keeps-the-value.sql`, `values/wrong_set_config_ignores_null.sql`
 

@@ -1,6 +1,6 @@
 # A function's plain `SET` is undone
 
-**Found by:** the testers of replies and of suspected faults.
+**Found by:** tests of replies and of suspected faults.
 
 **Cases:** `replies/wrong_function_set_keeps_local_value.sql`, `suspects/wrong_set_in_function_is_undone.sql`.
 

@@ -1,6 +1,6 @@
 # A mirror set kept the ID of the lone server that it grew from
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/copys-node-finds-the-original`, `disks/grown-copy-passes-for-the-original`
 

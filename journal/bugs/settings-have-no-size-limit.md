@@ -1,6 +1,6 @@
 # Settings could have any size
 
-**Found by.** The tester of `guards`
+**Found by.** Testing
 
 **Cases.** `guards/planning-evicts-node` (its `search_path`), and a lead
 

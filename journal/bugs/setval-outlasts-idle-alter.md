@@ -1,6 +1,6 @@
 # `setval` outlasted a rollback after an `ALTER SEQUENCE` that changed nothing
 
-**Found by:** a lead of the tester of values.
+**Found by:** a lead from tests of values.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # The 393rd sharer of an advisory lock waited for the first
 
-**Found by:** the tester of histories.
+**Found by:** tests of histories.
 
 **Cases:** `shared-advisory-lock-stops-at-390`
 

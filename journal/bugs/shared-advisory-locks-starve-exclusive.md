@@ -1,6 +1,6 @@
 # Sharers of an advisory lock starved an exclusive request
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/shared-advisory-locks-starve-exclusive`
 

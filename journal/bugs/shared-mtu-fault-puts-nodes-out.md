@@ -1,6 +1,6 @@
 # A wrong MTU that all nodes shared put half of them out
 
-**Found by:** the tester of storage, as a lead. The simulator reproduced it.
+**Found by:** tests of storage, as a lead. The simulator reproduced it.
 
 **How it showed:** Large packets reached storage from no node. Each node that stored blocks left as sick, until only half of them were members.
 

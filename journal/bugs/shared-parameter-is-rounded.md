@@ -1,6 +1,6 @@
 # One column's domain rounded a parameter for another
 
-**Found by:** the tester of the clients. It is in no release.
+**Found by:** tests of the clients. It is in no release.
 
 **Cases:** `shared-parameter-is-rounded`
 

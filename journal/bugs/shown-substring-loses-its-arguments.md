@@ -1,6 +1,6 @@
 # A shown call of `substring` or `overlay` lost its arguments
 
-**Found by:** the tester of the fix for [a later overload](dump-calls-a-later-overload.md).
+**Found by:** tests of the fix for [a later overload](dump-calls-a-later-overload.md).
 
 **How it showed:** Release 0.7 showed a call of a user's `substring(a, 2)` as `"substring"`, so a dump did not load. With that fix, reading `pg_views` ended the session with an internal error. A call of the built-in function beside such an overload was spoiled too.
 

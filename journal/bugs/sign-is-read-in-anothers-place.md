@@ -1,6 +1,6 @@
 # `to_number` read a plus for `MI`, and a minus for `PL`
 
-**Found by:** the tester of `repairs`, by random texts and templates beside PostgreSQL.
+**Found by:** testing, by random texts and templates beside PostgreSQL.
 
 **Cases:** `repairs/wrong_plus_undoes_a_minus`
 

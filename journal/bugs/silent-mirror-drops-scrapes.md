@@ -1,6 +1,6 @@
 # A frozen mirror made scrapes fail
 
-**Found by:** the testers of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `silent-mirror-drops-scrapes`. Its script was lost, so it was reproduced from the name.
 

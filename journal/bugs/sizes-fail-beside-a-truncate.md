@@ -1,6 +1,6 @@
 # Size functions got `40001` beside a `TRUNCATE`
 
-**Found by:** the tester of `outages`.
+**Found by:** testing.
 
 **Cases:** `outages/sizes-fail-beside-a-truncate`
 

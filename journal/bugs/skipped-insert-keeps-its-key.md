@@ -1,6 +1,6 @@
 # An upsert that inserted nothing kept a key locked
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/skipped-insert-keeps-its-key`
 

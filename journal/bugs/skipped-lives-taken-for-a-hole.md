@@ -1,6 +1,6 @@
 # The lives that an epoch skipped were taken for lost logs
 
-**Found by:** the testers of `storage` and `network`, and the simulator's seed 903965 at 18f433c. The refused work had this fix.
+**Found by:** testing, and the simulator's seed 903965 at 18f433c. An unmerged branch had this fix.
 
 **Cases:** `storage/false-hole-after-an-epoch`, `network/second-new-disk-waits-for-ever`
 

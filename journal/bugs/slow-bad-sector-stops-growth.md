@@ -1,6 +1,6 @@
 # A bad sector that was slow to fail still stopped a growth
 
-**Found by:** the tester of the repairs to storage, before their release.
+**Found by:** tests of the repairs to storage, before their release.
 
 **Cases:** `slow-bad-sector-stops-growth`
 

@@ -1,6 +1,6 @@
 # New mirrors filled a failing disk's queue, and clients waited behind them
 
-**Found by:** the tester of disks.
+**Found by:** tests of disks.
 
 **Cases:** `t-disks/slow-bad-sectors-stall-the-grown-set`
 

@@ -1,6 +1,6 @@
 # One mirror's slow clock set the time while another mirror was down
 
-**Found by:** the tester of the cluster's time, before its first release.
+**Found by:** tests of the cluster's time, before its first release.
 
 **Cases:** none.
 

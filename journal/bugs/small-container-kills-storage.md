@@ -1,6 +1,6 @@
 # A storage server in a small container started, and a bulk load had it killed
 
-**Found by** the fixer of [small limits](too-many-threads-abort.md).
+**Found by** the work on [small limits](too-many-threads-abort.md).
 
 **Cases:** `memory/small-storage`
 

@@ -1,6 +1,6 @@
 # Three things needed fewer rights than in PostgreSQL
 
-**Found by.** The tester of limits, as leads. The fixer compared each with PostgreSQL 15.
+**Found by.** Tests of limits, as leads. The work on the fix compared each with PostgreSQL 15.
 
 **Cases.** None. The tests below have the statements.
 

@@ -1,6 +1,6 @@
 # Small gaps in the catalogs
 
-**Found by:** the testers of clients and of values.
+**Found by:** tests of clients and of values.
 
 **Cases:** `sqlalchemy-reflects-null-opclass`, whose script was lost.
 

@@ -1,6 +1,6 @@
 # Under a small `ulimit -d`, a survivor aborted as it read a dead log
 
-**Found by** the testers of histories (`histories`) and of the core (`core`), as leads.
+**Found by** tests of histories and of the core, as leads.
 
 **Cases:** none. The history checker shows it with `--memory 256 --cache 96MiB --rows 60000 --pad 1000 --mix rewrite=300 --think 0` and kills.
 

@@ -1,6 +1,6 @@
 # An older snapshot's partitions had five more gaps
 
-**Found by:** the tester of the core.
+**Found by:** tests of the core.
 
 **Cases:** `posted-row-is-hidden-from-its-writer`, `snapshot-takes-a-detached-key-again`, `upsert-meets-a-row-that-its-snapshot-hides`, `snapshot-counts-an-archived-partition-twice`, `own-ddl-hides-a-leaving-partition`
 

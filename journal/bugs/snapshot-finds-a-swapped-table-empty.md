@@ -1,6 +1,6 @@
 # An older snapshot finds a swapped table empty
 
-**Found by:** the tester of the core.
+**Found by:** tests of the core.
 
 **Cases:** `snapshot-finds-a-swapped-table-empty`
 

@@ -1,6 +1,6 @@
 # An old snapshot found no rows in a tree that was empty at its rewrite
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/snapshot-finds-rewritten-tree-empty`
 

@@ -1,6 +1,6 @@
 # A snapshot from before a rollback of the whole set was merged
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/snapshot-from-before-a-rollback-is-merged`
 

@@ -1,6 +1,6 @@
 # An older snapshot still miscounted a partitioned table
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **Cases:** `repairs/snapshot-miscounts-partitions`
 

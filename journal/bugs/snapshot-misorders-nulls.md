@@ -1,6 +1,6 @@
 # An old snapshot sorted NULLs wrongly after `SET NOT NULL`
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/snapshot-misorders-nulls`
 

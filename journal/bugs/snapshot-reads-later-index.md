@@ -1,6 +1,6 @@
 # A snapshot read an index whose migration committed after it
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/snapshot-reads-later-index`
 

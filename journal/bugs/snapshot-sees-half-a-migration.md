@@ -1,6 +1,6 @@
 # A snapshot saw a migration's changes in the table that it rewrote, and not in others
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/snapshot-sees-half-a-migration`
 

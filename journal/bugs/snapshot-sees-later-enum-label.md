@@ -1,6 +1,6 @@
 # A dump held enum labels and schemas from after its snapshot
 
-**Found by.** The tester of `t-operator`
+**Found by.** Testing
 
 **Cases.** `t-operator/snapshot-sees-later-enum-label`
 

@@ -1,6 +1,6 @@
 # A statement saw what committed while it waited before its first read
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # Three snapshots of different instants were merged
 
-**Found by:** the testers of `disks`. The refused work had this fix.
+**Found by:** testing. An unmerged branch had this fix.
 
 **Cases:** `disks/snapshots-of-different-instants-are-not-cut`
 

@@ -1,6 +1,6 @@
 # `--sole-survivor` trusted a folder of 0.1.0
 
-**Found by:** the testers of `disks`.
+**Found by:** testing.
 
 **Cases:** `disks/sole-survivor-trusts-an-old-release`
 

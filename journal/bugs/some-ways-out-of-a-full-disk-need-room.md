@@ -1,6 +1,6 @@
 # Some ways of freeing a full disk were refused as growth
 
-**Found by:** the tester of the fixes for full disks.
+**Found by:** tests of the fixes for full disks.
 
 **Cases:** `repairs/purge-needs-room`, `repairs/detach-needs-room`
 

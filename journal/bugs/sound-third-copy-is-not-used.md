@@ -1,6 +1,6 @@
 # A block that was damaged on two mirrors failed, though the third had it
 
-**Found by:** the tester of disks.
+**Found by:** tests of disks.
 
 **Cases:** `t-disks/sound-third-copy-is-not-used`
 

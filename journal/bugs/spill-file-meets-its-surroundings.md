@@ -1,6 +1,6 @@
 # The spill file ignored limits of its surroundings
 
-**Found by:** the testers of `reported` and `upgrades`.
+**Found by:** testing.
 
 **Cases:** `reported/file-size-limit-kills-a-node`, `reported/spill-passes-its-limit`, `upgrades/kubernetes-node-cannot-spill`
 

@@ -1,6 +1,6 @@
 # Twenty sorts that spilled aborted their node
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/spilling-sorts-abort-node`
 

@@ -1,6 +1,6 @@
 # A stable function was planned for a later snapshot than it read at
 
-**Found by.** The tester of `schema`.
+**Found by.** Testing.
 
 **Cases.** `schema/stable-function-loses-a-partition`, `schema/stable-function-trusts-newer-definitions`
 

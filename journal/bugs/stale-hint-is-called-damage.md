@@ -1,6 +1,6 @@
 # A stale hint was reported as a damaged tree
 
-**Found by** the tester of rows (`rows`), as a lead.
+**Found by** tests of rows, as a lead.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # An outdated statement fails at its `Execute`, and not at its `Bind`
 
-**Found by:** the tester of applications.
+**Found by:** tests of applications.
 
 **Cases:** `applications/stale-statement-fails-for-ever`.
 

@@ -1,6 +1,6 @@
 # A connection to storage stayed stuck after its path had healed
 
-**Found by:** the testers of `network`.
+**Found by:** testing.
 
 **Cases:** `network/stall-outlasts-a-healed-path`
 

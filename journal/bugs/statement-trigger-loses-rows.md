@@ -1,6 +1,6 @@
 # A statement's trigger was never shown some rows
 
-**Found by.** The tester of `reported`.
+**Found by.** Testing.
 
 **Cases.** `reported/wrong_statement_trigger_loses_rows.sql`
 

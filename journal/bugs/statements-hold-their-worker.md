@@ -1,6 +1,6 @@
 # One statement could abort or evict its node
 
-**Found by.** The tester of `guards`
+**Found by.** Testing
 
 **Cases.** `guards/padding-aborts-node`, `guards/expansion-aborts-node`, `guards/short-calls-evict-node`, `guards/planning-evicts-node`
 

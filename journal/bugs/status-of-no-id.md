@@ -1,6 +1,6 @@
 # A number that was never a transaction's ID was called `aborted`
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** None.
 

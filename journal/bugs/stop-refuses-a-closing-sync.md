@@ -1,6 +1,6 @@
 # A stopping proxy refused a driver's last `Sync`
 
-**Found by:** the tester of the clients.
+**Found by:** tests of the clients.
 
 **Cases:** `x-clients/stop-refuses-a-closing-sync`
 

@@ -1,6 +1,6 @@
 # psycopg lost a payment, or half of one, when a clean-up timed out
 
-**Found by:** the tester of the clients.
+**Found by:** tests of the clients.
 
 **Cases:** `t-drivers/stopped-rollback-to-loses-a-payment`, `stopped-rollback-to-commits-half` and `long-rollback-to-loses-a-payment`.
 
@@ -13,7 +13,7 @@ itself back and swallows it. [An earlier repair](timeout-lost-under-savepoint.md
 **Fix:** After such a failure, only the same `ROLLBACK TO` can save the block. Any other fails, and a `ROLLBACK` ends the session.
 The exception thus reaches the application (`session/transaction.rs`).
 
-In a first version, that `ROLLBACK` only got an error if a limit was the cause. The tester of this fix found that psycopg2 then sends no `BEGIN` again, so that its next
+In a first version, that `ROLLBACK` only got an error if a limit was the cause. Tests of this fix found that psycopg2 then sends no `BEGIN` again, so that its next
 payment committed statement by statement (`t-late/failed-rollback-leaves-psycopg2-in-autocommit`). That was never released.
 
 **Test:** sql `interruptions::no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`, and `endings::a_rollback_that_fails_ends_its_session`.

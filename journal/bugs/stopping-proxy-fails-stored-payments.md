@@ -1,6 +1,6 @@
 # A stopping proxy fails calls that have committed
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `drivers/stopping-proxy-fails-stored-payments`
 

@@ -1,6 +1,6 @@
 # A stopping proxy passes a pool's check, and drops the next statement
 
-**Found by.** The tester of the proxy's fixes.
+**Found by.** Tests of the proxy's fixes.
 
 **Cases.** `repairs/stopping-proxy-passes-a-check`
 

@@ -1,6 +1,6 @@
 # An outage of storage ended healthy lives
 
-**Found by:** the testers of `network`.
+**Found by:** testing.
 
 **Cases:** `network/storage-outage-evicts-the-healthy`
 

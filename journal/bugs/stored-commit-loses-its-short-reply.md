@@ -1,6 +1,6 @@
 # A stored commit loses its short reply
 
-**Found by.** The testers of the proxy, of the waits and of the reported leads.
+**Found by.** Tests of the proxy, of the waits and of the reported leads.
 
 **Cases.** `proxy/long-insert-keeps-no-receipt`, `reported/temporary-serials-cost-the-receipt`, `waits/forwarded-commit-loses-its-reply`, `proxy/lock-holder-awaits-its-commit-for-ever`
 

@@ -1,6 +1,6 @@
 # A literal of a polymorphic call forgot its domain in a view or a dump
 
-**Found by.** The tester of the fix for [value-forgets-its-domain](value-forgets-its-domain.md).
+**Found by.** Tests of the fix for [value-forgets-its-domain](value-forgets-its-domain.md).
 
 **Cases.** `repairs/wrong_stored_literal_forgets_its_domain.sql`
 

@@ -1,6 +1,6 @@
 # The stream passed a parent's row security
 
-**Found by:** a tester of the change feed, before its first release.
+**Found by:** tests of the change feed, before its first release.
 
 **Cases:** none.
 

@@ -1,6 +1,6 @@
 # The column of `(SELECT * FROM t)` had another name
 
-**Found by.** The tester of values, as a lead.
+**Found by.** Tests of values, as a lead.
 
 **Cases.** None. The tests below have the statements.
 

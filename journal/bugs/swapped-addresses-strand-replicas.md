@@ -1,6 +1,6 @@
 # Replicas that started under each other's stale names waited for ever
 
-**Found by.** The tester of upgrades and deployments.
+**Found by.** Tests of upgrades and deployments.
 
 **Cases.** `upgrades/swapped-addresses-strand-replicas`
 

@@ -1,6 +1,6 @@
 # Two block servers with swapped folders refused each other's zones
 
-**Found by.** The tester of block servers.
+**Found by.** Tests of block servers.
 
 **Cases.** `block-servers/swapped-folders-in-zones-exit`
 

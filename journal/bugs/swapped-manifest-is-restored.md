@@ -1,6 +1,6 @@
 # One base's manifest passed for another's
 
-**Found by:** the tester of `restores`.
+**Found by:** testing.
 
 **Cases:** `restores/swapped-manifest-is-restored`
 

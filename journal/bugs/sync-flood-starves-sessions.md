@@ -1,6 +1,6 @@
 # One client's cheap requests held its worker
 
-**Found by.** The tester of `guards`, and a lead.
+**Found by.** Testing, and a lead.
 
 **Cases.** `guards/sync-flood-starves-sessions`
 

@@ -1,6 +1,6 @@
 # A table and an enum could get one name
 
-**Found by:** leads of the testers of races and of values.
+**Found by:** leads from tests of races and of values.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # Clients that took turns at LOCK TABLE starved a reader
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/table-lockers-starve-readers`
 

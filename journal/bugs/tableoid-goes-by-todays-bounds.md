@@ -1,6 +1,6 @@
 # `tableoid` named a partition in which the snapshot had no row
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/old-snapshot-names-another-partition`
 

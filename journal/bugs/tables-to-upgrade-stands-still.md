@@ -1,6 +1,6 @@
 # `baton_tables_to_upgrade` stood still, and then fell to 0
 
-**Found by:** the tester of `upgrades`.
+**Found by:** testing.
 
 **Cases:** `upgrades/tables-to-upgrade-stands-still`
 

@@ -1,6 +1,6 @@
 # postgres.js reported payments whose commit had failed
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `t-clients/tag-before-a-failed-commit`
 

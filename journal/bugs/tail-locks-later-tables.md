@@ -1,6 +1,6 @@
 # A waiting pipeline held the tables of its later statements
 
-**Found by:** the tester of `waits`.
+**Found by:** testing.
 
 **Cases:** `waits/pipeline-locks-its-last-table-first`, `waits/migration-fails-beside-pipelines`
 

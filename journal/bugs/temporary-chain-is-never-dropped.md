@@ -1,6 +1,6 @@
 # A chain of temporary functions was never dropped
 
-**Found by:** the tester of `strain`.
+**Found by:** testing.
 
 **Cases:** `strain/temporary-chain-is-never-dropped`
 

@@ -1,6 +1,6 @@
 # A dead client's temporary objects stay for a minute
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `drivers/temporary-view-outlasts-its-client`
 

@@ -1,6 +1,6 @@
 # A text was read without its type's modifier
 
-**Found by.** The testers of `routines` and `suspects`, and the review.
+**Found by.** Testing, and the review.
 
 **Cases.** `routines/wrong_interval_variable_is_zero.sql`, `review/wrong_interval_domain_is_zero.sql`, `suspects/wrong_literal_argument_skips_its_domain.sql`
 

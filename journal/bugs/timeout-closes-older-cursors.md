@@ -1,6 +1,6 @@
 # A timeout closed cursors that it had not touched
 
-**Found by.** The tester of `rows`.
+**Found by.** Testing.
 
 **Cases.** `rows/timeout-closes-older-cursors`
 

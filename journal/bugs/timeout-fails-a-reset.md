@@ -1,6 +1,6 @@
 # A timeout of a pool's reset paid twice, or leaked a session
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `timeout-fails-a-paid-call`, `timeout-leaks-a-pooled-session`
 

@@ -1,6 +1,6 @@
 # Three waits for storage ignored a timeout
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/timeout-ignored-by-large-value`
 

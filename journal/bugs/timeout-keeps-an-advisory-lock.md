@@ -1,6 +1,6 @@
 # A lock was kept although its statement had timed out
 
-**Found by.** The tester of the clients and of the fixes to sessions.
+**Found by.** Tests of the clients and of the fixes to sessions.
 
 **Cases.** `timeout-keeps-an-advisory-lock`
 

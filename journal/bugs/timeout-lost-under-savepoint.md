@@ -1,6 +1,6 @@
 # Under a savepoint, a statement ignored its timeout
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/timeout-lost-under-savepoint`
 

@@ -1,6 +1,6 @@
 # A reader of a sequence could leave it hanging, or hang on it
 
-**Found by:** the testers of the core.
+**Found by:** tests of the core.
 
 **Cases:** `timeout-wedges-a-sequence` and `restart-hangs-a-sequences-reader`. Their scripts were lost, so both were reproduced from the names.
 

@@ -1,6 +1,6 @@
 # Two timeouts start again when a proxied session loses its node
 
-**Found by.** The tester of the clients.
+**Found by.** Tests of the clients.
 
 **Cases.** `drivers/timeouts-start-again-after-a-loss`
 

@@ -1,6 +1,6 @@
 # A server with more `--cache` or `--threads` than its memory holds aborted once it used them
 
-**Found by** the fixer of [small limits](small-ulimit-aborts-node.md).
+**Found by** the work on [small limits](small-ulimit-aborts-node.md).
 
 **Cases:** `log/too-many-threads-abort`
 

@@ -1,6 +1,6 @@
 # Long keys in descending order made a tree too tall to read
 
-**Found by** the tester of the core (`core`).
+**Found by** tests of the core.
 
 **Cases:** `core/tree-grows-past-255-levels`
 

@@ -1,6 +1,6 @@
 # `DROP TRIGGER` was refused while a deferred check waited
 
-**Found by.** The tester of `reported`.
+**Found by.** Testing.
 
 **Cases.** `reported/refused_drop_trigger_with_pending_events.sql`
 

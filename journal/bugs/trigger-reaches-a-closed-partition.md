@@ -1,6 +1,6 @@
 # A row trigger reached partitions on which its maker had no privilege
 
-**Found by.** The tester of `roles`.
+**Found by.** Testing.
 
 **Cases.** `roles/trigger-reaches-closed-partition`
 

@@ -1,6 +1,6 @@
 # A large delete leaves too little room to truncate many partitions
 
-**Found by:** the tester of the fixes for full disks.
+**Found by:** tests of the fixes for full disks.
 
 **Cases:** `repairs/truncate-of-many-partitions-needs-room`
 

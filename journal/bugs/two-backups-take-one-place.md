@@ -1,6 +1,6 @@
 # Two backups in one place both reported success
 
-**Found by:** the tester of `reported`.
+**Found by:** testing.
 
 **Cases:** `reported/two-backups-take-one-place`
 

@@ -1,6 +1,6 @@
 # A key could take another constraint's name, and was dropped with it
 
-**Found by:** the tester of one session's SQL.
+**Found by:** tests of one session's SQL.
 
 **Cases:** `sql/accepted_two_constraints_of_one_name.sql`
 

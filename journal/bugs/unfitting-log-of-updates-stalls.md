@@ -1,6 +1,6 @@
 # Partly fixed: hot blocks of a dead log that did not fit each cost a reading of it
 
-**Found by** the tester of the fixes for long logs (`t-log`).
+**Found by** tests of the fixes for long logs.
 
 **Cases:** `t-log/unfitting-log-of-updates-stalls`, which is lost, and `memory/shared-hot`.
 

@@ -1,6 +1,6 @@
 # Joiners whose UDP port was blocked stopped the cluster
 
-**Found by:** the tester of storage, as a lead. The simulator reproduced it.
+**Found by:** tests of storage, as a lead. The simulator reproduced it.
 
 **How it showed:** Two new nodes behind a firewall that passed only TCP were started beside a cluster of one. The member ended its life, and nothing served
 until one of them was stopped.

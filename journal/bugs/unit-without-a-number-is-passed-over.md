@@ -1,6 +1,6 @@
 # Malformed intervals were accepted
 
-**Found by:** the tester of `repairs`, by random texts beside PostgreSQL.
+**Found by:** testing, by random texts beside PostgreSQL.
 
 **Cases:** `repairs/malformed_interval_is_accepted`
 

@@ -1,6 +1,6 @@
 # A client that stopped reading kept its transaction's advisory lock
 
-**Found by.** The tester of `clients`.
+**Found by.** Testing.
 
 **Cases.** `clients/unread-result-keeps-advisory-lock`
 

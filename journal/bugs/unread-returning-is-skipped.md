@@ -1,6 +1,6 @@
 # The `RETURNING` of a `WITH` that nobody read was not computed
 
-**Found by:** the tester of values, as a lead.
+**Found by:** tests of values, as a lead.
 
 **How it showed:** `WITH added AS (INSERT ... RETURNING 1 / a) SELECT 1` stored its rows, where PostgreSQL fails with `22012`.
 

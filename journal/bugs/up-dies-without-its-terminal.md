@@ -1,6 +1,6 @@
 # `baton up` died when its terminal had gone
 
-**Found by:** the testers of `operator`. The orphans were a lead.
+**Found by:** testing. The orphans were a lead.
 
 **Cases:** `operator/up-dies-without-its-terminal`
 

@@ -1,6 +1,6 @@
 # A set that was stopped while it took a new ID never started again
 
-**Found by:** the testers of `operator`.
+**Found by:** testing.
 
 **Cases:** `operator/up-wedged-by-another-port`
 

@@ -1,6 +1,6 @@
 # An update computed generated columns that it had no cause to touch
 
-**Found by.** The testers of `routines` and `suspects`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_update_computes_generated_anew.sql`, `suspects/wrong_trigger_sees_a_forged_generated_value.sql`
 

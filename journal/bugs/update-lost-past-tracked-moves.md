@@ -1,6 +1,6 @@
 # An update was lost past the limit on tracked moves
 
-**Found by:** the tester of `races`.
+**Found by:** testing.
 
 **Cases:** `races/update-lost-past-tracked-moves`
 

@@ -1,6 +1,6 @@
 # An update skipped rows whose keys had been shifted
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/update-skips-rows-after-a-shift`
 

@@ -1,6 +1,6 @@
 # Two needless failures in an upgrade from 0.6
 
-**Found by:** the tester of `upkeep`.
+**Found by:** testing.
 
 **Cases:** `upkeep/refused-replica-cannot-go-back`, `upkeep/upgrade-breaks-a-lateral-view`
 

@@ -1,6 +1,6 @@
 # One failed read made the upgrade empty a right index
 
-**Found by.** The tester of the operator's tools and of the fixes to storage.
+**Found by.** Tests of the operator's tools and of the fixes to storage.
 
 **Cases.** `upgrade-guts-a-unique-index`
 

@@ -1,6 +1,6 @@
 # The upgrade kept a copy of an index's keys
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `t-tools/upgrade-keeps-a-copy-of-index-keys`
 

@@ -1,6 +1,6 @@
 # The upgrade didn't test a domain's check against old rows
 
-**Found by:** the tester of `rolls`, as a lead.
+**Found by:** testing, as a lead.
 
 **How it showed:** A domain's check stayed valid though its function now refused a stored value, so a dump of that table would not load.
 

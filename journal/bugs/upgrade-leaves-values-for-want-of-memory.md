@@ -1,6 +1,6 @@
 # A small node's upgrade left generated values that had a deferred foreign key
 
-**Found by.** The tester of upgrades.
+**Found by.** Tests of upgrades.
 
 **Cases.** `upgrade-leaves-values-for-want-of-memory`
 

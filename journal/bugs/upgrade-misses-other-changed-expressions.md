@@ -1,6 +1,6 @@
 # The upgrade left indexes wrong whose expressions were not on its list
 
-**Found by.** The tester of upgrades.
+**Found by.** Tests of upgrades.
 
 **Cases.** `upgrade-misses-other-changed-expressions`
 

@@ -1,6 +1,6 @@
 # No node served after an upgrade that had an index to rebuild on a full disk
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `upgrade-never-serves-on-a-full-disk`
 

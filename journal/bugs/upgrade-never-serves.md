@@ -1,6 +1,6 @@
 # An index that could no longer be computed stopped every start
 
-**Found by.** The tester of the operator's tools and of the fixes to storage.
+**Found by.** Tests of the operator's tools and of the fixes to storage.
 
 **Cases.** `upgrade-never-serves`
 

@@ -1,6 +1,6 @@
 # The upgrade from 0.1.0 broke or changed views with a name in a constant
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `operator/upgrade-rebinds-regclass-views`
 

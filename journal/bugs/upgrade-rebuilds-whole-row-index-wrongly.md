@@ -1,6 +1,6 @@
 # The upgrade rebuilt an index of the whole row without its newer columns
 
-**Found by:** a reading of this round's fixes. No release had it.
+**Found by:** a reading of recent fixes. No release had it.
 
 **Cases:** None.
 

@@ -1,6 +1,6 @@
 # Some groupings failed while a generated column awaited its check
 
-**Found by:** the tester of `repairs`.
+**Found by:** testing.
 
 **Cases:** `repairs/upgrade-refuses-a-grouping`
 

@@ -1,6 +1,6 @@
 # An upgrade changed the type of a stored `NULLIF`
 
-**Found by:** the tester of SQL.
+**Found by:** tests of SQL.
 
 **Cases:** `upgrade-retypes-a-stored-nullif`
 

@@ -1,6 +1,6 @@
 # A table that the upgrade had passed over was served with its wrong index, or never again
 
-**Found by.** The tester of the operator's tools.
+**Found by.** Tests of the operator's tools.
 
 **Cases.** `upgrade-serves-an-unchecked-index` and `upgrade-leaves-definitions-unbound`.
 

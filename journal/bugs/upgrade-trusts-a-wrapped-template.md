@@ -1,6 +1,6 @@
 # The upgrade trusts a routine that reads text by a template
 
-**Found by:** the tester of the operator's tools.
+**Found by:** tests of the operator's tools.
 
 **Cases:** `upgrade-repeats-a-wrapped-key`, `roll-trusts-a-wrapped-to-date`
 
@@ -8,7 +8,7 @@
 
 **Cause:** This release reads such text as PostgreSQL does, but the upgrade's list of what has changed lacked those functions. It is in no release.
 
-**Fix:** A routine that names one of them, or `to_timestamp`, is affected. None is immutable, so only a routine can bring it into an index. In 24,000 calls of the 661 immutable functions, the tester found that only `power` differs between the releases, which the list has.
+**Fix:** A routine that names one of them, or `to_timestamp`, is affected. None is immutable, so only a routine can bring it into an index. In 24,000 calls of the 661 immutable functions, a test found that only `power` differs between the releases, which the list has.
 
 The list also lacked the intervals that are now refused, such as `'day1'` and `'-:30'`, expressions that cast stored text to `interval`, and literal arrays of intervals with fields. Since 0.9 they are affected at levels 2 and 3, so a database that 0.8.0 passed is checked again.
 

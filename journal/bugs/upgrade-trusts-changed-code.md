@@ -1,6 +1,6 @@
 # The upgrade from 0.7.0 trusted what changed code had stored
 
-**Found by:** the tester of `rolls`, and the fix of [lost domains](value-forgets-its-domain.md).
+**Found by:** testing, and the fix of [lost domains](value-forgets-its-domain.md).
 
 **Cases:** `rolls/upgrade-trusts-a-changed-index`, `rolls/upgrade-lets-a-generated-key-repeat`, `rolls/upgrade-keeps-a-failing-check`, `rolls/outage-in-a-roll-closes-a-unique-index`
 

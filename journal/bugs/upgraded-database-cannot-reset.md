@@ -1,6 +1,6 @@
 # `RESET ALL` fails in a database with the locale `C`
 
-**Found by:** the tester of upgrades.
+**Found by:** tests of upgrades.
 
 **Cases:** `upgrades/upgraded-database-cannot-reset`.
 

@@ -1,6 +1,6 @@
 # An upgraded unique index forgot a key that two rows had
 
-**Found by.** The tester of the last fixes to upgrades and growth.
+**Found by.** Tests of the last fixes to upgrades and growth.
 
 **Cases.** `upgraded-unique-index-forgets-a-key`
 

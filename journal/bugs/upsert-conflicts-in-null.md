@@ -1,6 +1,6 @@
 # An upsert took a NULL for a conflict, and overwrote a row
 
-**Found by:** the tester of `values`.
+**Found by:** testing.
 
 **Cases:** `values/wrong_upsert_with_null_overwrites_row.sql`
 

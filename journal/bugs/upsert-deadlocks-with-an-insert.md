@@ -1,6 +1,6 @@
 # An upsert and an insert of the same row deadlocked
 
-**Found by:** the tester of `forms`.
+**Found by:** testing.
 
 **Cases:** `forms/upsert-deadlocks-with-an-insert`
 

@@ -1,6 +1,6 @@
 # An upsert misses its partial index if the predicate has a parameter
 
-**Found by.** The tester of `applications`.
+**Found by.** Testing.
 
 **Cases.** `applications/upsert-misses-its-partial-index`
 

@@ -1,6 +1,6 @@
 # The vacuum freed a value that a savepoint needed
 
-**Found by** the tester of the core (`core`).
+**Found by** tests of the core.
 
 **Cases:** `core/vacuum-frees-a-savepoints-value`
 

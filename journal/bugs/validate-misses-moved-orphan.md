@@ -1,6 +1,6 @@
 # VALIDATE CONSTRAINT missed an orphan whose key moved
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `races/validate-misses-moved-orphan`, `histories/validate-misses-a-moved-orphan`
 

@@ -1,6 +1,6 @@
 # `VALIDATE CONSTRAINT` failed on a label that was added meanwhile
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/known-n2-enum-labels`, its first half
 

@@ -1,6 +1,6 @@
 # A value lost its domain on its way through a query or a routine
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/wrong_record_forgets_its_domain.sql`, `routines/wrong_record_field_skips_its_rules.sql`, `routines/refused_missing_row_meets_domain.sql`
 

@@ -1,6 +1,6 @@
 # A routine's variable waited for a change of its type
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/caller-waits-for-a-new-label`
 

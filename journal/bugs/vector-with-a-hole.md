@@ -1,6 +1,6 @@
 # A vector with a hole ended each session that read it
 
-**Found by.** The tester of `routines`.
+**Found by.** Testing.
 
 **Cases.** `routines/crash_vector_with_a_hole.sql`
 

@@ -1,6 +1,6 @@
 # A lost table of versions could not be rebuilt while a batch was only staged
 
-**Found by:** the refused work.
+**Found by:** an unmerged branch.
 
 **Cases:** none.
 

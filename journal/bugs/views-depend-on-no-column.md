@@ -1,6 +1,6 @@
 # `pg_depend` listed no column that a view reads
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/wrong_views_depend_on_no_column.sql`
 

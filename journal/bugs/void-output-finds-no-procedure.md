@@ -1,6 +1,6 @@
 # JDBC could not call a procedure with an output
 
-**Found by.** The tester of `applications`.
+**Found by.** Testing.
 
 **Cases.** `applications/jdbc-cannot-call-with-an-output`
 

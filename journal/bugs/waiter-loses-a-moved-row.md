@@ -1,6 +1,6 @@
 # The second waiter for a moved row lost it, or took another
 
-**Found by:** the tester of `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/waiter-loses-a-moved-row`
 

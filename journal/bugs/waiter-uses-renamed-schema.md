@@ -1,6 +1,6 @@
 # A statement that waited for a table acted in a schema that had been renamed
 
-**Found by.** The tester of `races`
+**Found by.** Testing
 
 **Cases.** `races/waiter-uses-renamed-schema`
 

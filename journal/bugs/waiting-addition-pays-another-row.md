@@ -1,6 +1,6 @@
 # An addition that waited for its row credited another account
 
-**Found by:** the testers of `hot-rows`, `schema` and `review`.
+**Found by:** testing.
 
 **Cases:** `hot-rows/rerun-tail-pays-another-row`, `hot-rows/waiting-addition-pays-another-row`, `review/tail-pays-a-renumbered-row`, `schema/debit-misses-a-moved-row`
 

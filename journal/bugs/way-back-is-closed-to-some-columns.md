@@ -1,6 +1,6 @@
 # The way back stopped at domains and at `text` in place of another type
 
-**Found by.** The tester of the change feed, `baton follow` and the audit log. No release had it.
+**Found by.** Tests of the change feed, `baton follow` and the audit log. No release had it.
 
 **How it showed.** The move in succeeded and offered a way back, which stopped at the first write to a table with a domain over `char(3)`, an array of a domain, or a column that was `text` only on Baton.
 

@@ -1,6 +1,6 @@
 # The way back missed names that were swapped twice
 
-**Found by.** The tester of the change feed, `baton follow` and the audit log. No release had it.
+**Found by.** Tests of the change feed, `baton follow` and the audit log. No release had it.
 
 **How it showed.** With Baton as the source, two tables or columns swapped names, took a write, and swapped back. The row landed in the other table, or with its columns crossed, and `--finish` succeeded.
 

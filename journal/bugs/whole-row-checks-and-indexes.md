@@ -1,6 +1,6 @@
 # What read a whole row was dropped, or went stale, when columns changed
 
-**Found by:** the tester of values.
+**Found by:** tests of values.
 
 **Cases:** `values/accepted_bad_row_after_drop_column.sql`, `values/wrong_whole_row_index_after_new_column.sql`
 

@@ -1,6 +1,6 @@
 # Some updates of a reservable column lock their row
 
-**Found by:** the tester of `crowds`.
+**Found by:** testing.
 
 **Cases:** `crowds/wide-row-takes-no-additions`
 

@@ -1,6 +1,6 @@
 # A `WITH` in a correlated subquery locked new rows at each run
 
-**Found by.** The tester of the drivers.
+**Found by.** Tests of the drivers.
 
 **Cases.** `exists-with-reruns-locked-limit`
 

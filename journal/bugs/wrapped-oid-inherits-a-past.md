@@ -1,6 +1,6 @@
 # A temporary object inherited the past of its OID
 
-**Found by.** The tester of `suspects`.
+**Found by.** Testing.
 
 **Cases.** `suspects/wrapped-oid-inherits-a-past`
 

@@ -1,6 +1,6 @@
 # A write by key missed a row that came back to its key
 
-**Found by:** the testers of `races` and `histories`.
+**Found by:** testing.
 
 **Cases:** `histories/update-by-key-lost-after-renumbering`, `races/write-by-key-misses-returned-row`
 

@@ -1,6 +1,6 @@
 # A writer's search path changed the stream
 
-**Found by:** a tester of the change feed, before its first release.
+**Found by:** tests of the change feed, before its first release.
 
 **Cases:** none.
 

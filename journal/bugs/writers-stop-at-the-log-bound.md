@@ -1,6 +1,6 @@
 # All writers stopped at the log's bound
 
-**Found by** the tester of histories (`histories`). It was a known stall.
+**Found by** tests of histories. It was a known stall.
 
 **Cases:** `histories/k2-writers-stop-at-the-log-bound`
 
