@@ -1,13 +1,13 @@
 # Journal
 
-Each entry records one design decision or one measurement: the problem, what was tried, and why the design is as it is. Figures are those of the time, and [performance](../docs/performance.md) has the current ones. Entries use [the code's words](../docs/internals/README.md#glossary).
+Each entry records one design decision or one measurement: the problem, what was tried, and why the design is as it is. Figures are those of the time. Entries use [the code's words](../docs/internals/README.md#glossary).
 
-[`bugs/`](bugs) has a file for each bug: how it showed, its cause, its fix and its test.
+[`bugs/`](bugs) has a file for each bug: how it showed, its cause, its fix and its test. Its *Cases* name the scripts that first showed it, most of which were not kept here once it had a test. [The open ones](#open-bugs) are listed at the end.
 
 ## Measurements
 
-- [First pages, and joins by range](first-pages.md)
-- [Ten month-end reports](month-end-reports.md)
+Those of earlier releases are superseded by [performance](../docs/performance.md).
+
 - [The baseline](baseline.md)
 - [60,000 a second on sixteen machines](sixteen-machines.md)
 - [Throughput, as measured before 0.7.0](measured-throughput.md)
@@ -19,8 +19,6 @@ Each entry records one design decision or one measurement: the problem, what was
 - [What the splits and the first hot-row changes cost](cost-of-the-splits.md)
 - [0.7.0 against earlier releases](against-earlier-releases.md)
 - [Scaling out over a slow network](scale-out.md)
-- [Pacing by congestion](pace-by-congestion.md)
-- [Sparing a slow node](laggards.md)
 - [What skew cost on sixteen machines](skew.md)
 - [Two terabytes](two-terabytes.md)
 - [A benchmark of billions of rows](large-benchmark.md)
@@ -30,6 +28,8 @@ Each entry records one design decision or one measurement: the problem, what was
 
 - [Membership by gossiped consent](membership-by-gossiped-consent.md)
 - [Sick nodes](gray-failure.md)
+- [Sparing a slow node](laggards.md)
+- [Pacing by congestion](pace-by-congestion.md)
 - [An idle cluster rests](idle-cost.md)
 - [The lock protocol, and how it is rebuilt](lock-protocol.md)
 - [Who reads a dead node's log](pass-one.md)
@@ -55,8 +55,11 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Backup](backup.md)
 - [The archive, and backups in parts](archive.md)
 - [A check that all nodes share](shared-check.md)
-- [Moving in from PostgreSQL](following.md)
+
+## Replication
+
 - [Publishing changes](publishing.md)
+- [Moving in from PostgreSQL](following.md)
 
 ## Trees and transactions
 
@@ -77,12 +80,12 @@ Each entry records one design decision or one measurement: the problem, what was
 
 ## Hot rows
 
-- [Hot rows: send the work, and gather the rest](hot-rows.md)
+- [Hot rows: send the work, and gather the rest](hot-rows.md). *Its baton and its counting of misses are superseded by homes.*
 - [Homes for hot leaves, on 16 machines](placement.md)
 - [Posts](posts.md)
 - [An application's defaults](own-posts.md)
 - [Posting to cold leaves too](scattering.md)
-- [Additions](additions.md)
+- [Additions](additions.md). *Its reservations, late locks and rule about conditions are superseded by reservable columns.*
 - [Folding additions in any order](folding.md)
 - [Reservable columns, and running a tail again](reservable.md)
 - [Lock groups](lock-groups.md)
@@ -90,7 +93,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [One line for each lock](lines.md)
 - [Short holds](short-holds.md)
 - [Reading at the last tick](early-reads.md)
-- [Pipelines that queue behind each other for good](convoys.md)
+- [Pipelines that queue behind each other for good](convoys.md). *Its limit was reverted, and is superseded by additions and lines.*
 - [A worker that never reached the head of its queue](skip-locked.md)
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [Gathering sessions on one node](gathering.md)
@@ -112,7 +115,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Holding replies back](replies.md)
 - [Splitting the session](session-split.md)
 - [Resuming a session on another node](resuming.md)
-- [The proxy](proxy.md)
+- [The proxy](proxy.md). *Its connection for each session, and its spare ones, are superseded by trunks.*
 - [Trunks: many sessions on one connection](trunks.md)
 - [The locks of a proxy whose machine is gone](vanished-proxies.md)
 - [Connections that have not proved themselves](strangers.md)
@@ -131,6 +134,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [The planner and the executor](queries.md)
 - [How often a subquery runs, and what a re-check computes](subquery-rules.md)
 - [Statistics, and plans for values](statistics.md)
+- [First pages, and joins by range](first-pages.md)
 - [Spilling](spilling.md)
 - [Statements that want too much](greedy-statements.md)
 - [GIN](gin.md)
@@ -180,3 +184,49 @@ Each entry records one design decision or one measurement: the problem, what was
 - [An attack on the rules for subqueries](attack-on-subqueries.md)
 - [An attack on the proxy](attack-on-the-proxy.md)
 - [An attack on upgrades, the second secret and the proxy's gaps](attack-on-upgrades.md)
+
+## Open bugs
+
+These are the files of the [known issues](../docs/known-issues.md). Some are mostly fixed, and say what is left. The files `bugs/leads-*.md` list suspicions that nobody has followed up, and `bugs/wait-at-a-crash-outlasts-the-faults.md` a simulated wait that may be the checker's fault.
+
+- [The ID of an attempt that failed early passes to another transaction](bugs/unused-next-id-passes-on.md)
+- [A copy of a server's folder wrote into the original's archive](bugs/copy-writes-into-the-archive.md)
+- [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
+- [A line of `\.` ended a CSV load with no error](bugs/end-marker-cuts-a-csv-load.md)
+- [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
+- [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
+- [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
+- [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
+- [A dead trunk held its sessions](bugs/dead-trunk-holds-its-sessions.md)
+- [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)
+- [Hot blocks of a dead log that did not fit each cost a reading of it](bugs/unfitting-log-of-updates-stalls.md)
+- [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
+- [Readers walk through a bulk load that they cannot see](bugs/readers-walk-a-bulk-load.md)
+- [A spared node with direct clients still slows the others at times](bugs/spared-node-still-slows-the-others.md)
+- [A slow host keeps its sessions](bugs/slow-host-keeps-its-sessions.md)
+- [A node's stuck worker can delay another node's writer twice](bugs/stuck-worker-delays-a-writer-twice.md)
+- [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
+- [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)
+- [One rotten block keeps a lagging mirror from voting](bugs/one-rotten-block-stops-a-lagging-mirror.md)
+- [A block server that missed a wanted rollback condemned the root](bugs/forgotten-block-server-condemns-the-root.md)
+- [A full disk's last room goes to the wrong work](bugs/last-room-goes-by-tree.md)
+- [A large delete leaves too little room to truncate many partitions](bugs/truncate-of-many-partitions-needs-room.md)
+- [A small database on a full disk runs out of ballast, and commits wait](bugs/journal-keeps-the-ballast.md)
+- [A full copy-on-write disk holds up a failover](bugs/full-copy-on-write-disk-holds-up-a-failover.md)
+- [A drain waits for a new block server that has died](bugs/drain-waits-for-a-dead-newcomer.md)
+- [A dropped table can leave a block behind](bugs/dropped-table-leaves-a-lock-block.md)
+- [Some proxied sessions end with their node](bugs/some-sessions-end-with-their-node.md)
+- [An idle session that is on no node for 65 s loses its temporary objects](bugs/absent-session-loses-its-temporaries.md)
+- [A stop closes behind a commit's reply that its client has yet to read](bugs/stop-closes-behind-an-unread-reply.md)
+- [A rerun takes a pipeline's whole time off each statement's timeout](bugs/rerun-charges-each-statement-for-all.md)
+- [After a decline, an update missed a row that its transaction had just read](bugs/second-run-misses-a-row-it-saw.md)
+- [A pipeline's additions were made again after a later commit, yet it missed a new row](bugs/rerun-tail-follows-a-later-commit.md)
+- [A crowd that adds twice to one row waits for room that only it can make](bugs/second-additions-wait-for-room.md)
+- [A view's column is computed for rows that the query keeps from it](bugs/guarded-column-of-a-view-fails.md)
+- [A client never hears of HAProxy's lost reset](bugs/proxys-lost-reset-strands-its-clients.md)
+- [HAProxy cuts off a slow reader](bugs/haproxy-cuts-a-slow-reader.md)
+- [HAProxy sent a cancel to a frozen node](bugs/cancel-goes-to-a-frozen-node.md)
+- [HAProxy 2.6 won't start as an ordinary user with no `USER`](bugs/proxy-wont-start-unless-user-is-set.md)
+- [`baton finalize` overwrote right generated values](bugs/finalize-overwrites-generated-values.md)
+- [`baton check` misses shifted functions beside a generated column](bugs/check-misses-shifted-functions.md)
+- [A change between `char`, `varchar` and `text` changed how a check treated spaces](bugs/retype-changes-padding.md)

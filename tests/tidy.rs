@@ -169,17 +169,37 @@ fn an_expected_failure_names_its_bug_or_shows_that_a_fault_is_noticed() {
     assert!(faults.is_empty(), "see `open_bug` in docs/internals/testing.md: {faults:#?}");
 }
 
+/// The files in `journal/bugs/` that the comment behind a known issue names.
+fn bugs_of(issue: &str) -> impl Iterator<Item = &str> {
+    let comment = issue.split_once("<!--").and_then(|(_, rest)| rest.strip_suffix("-->"));
+    comment.unwrap_or_default().split_whitespace()
+}
+
+fn known_issues() -> Vec<String> {
+    let page = fs::read_to_string(format!("{ROOT}/docs/known-issues.md")).unwrap();
+    page.lines().filter(|line| line.starts_with("- ")).map(str::to_owned).collect()
+}
+
 #[test]
 fn each_marked_bug_is_a_known_issue_and_each_of_those_has_a_mark() {
-    let page = fs::read_to_string(format!("{ROOT}/docs/limits.md")).unwrap();
-    let section = page.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
-    let issues = Vec::from_iter(section.lines().filter(|line| line.starts_with("- ")));
-    let bugs = marked_bugs();
-    let links = |issue: &str, bug: &str| issue.contains(&format!("/bugs/{bug}.md"));
-    let unlisted =
-        Vec::from_iter(bugs.iter().filter(|bug| !issues.iter().any(|it| links(it, bug))));
-    assert!(unlisted.is_empty(), "no known issue links to {unlisted:#?}");
-    let is_marked = |issue: &str| bugs.iter().any(|bug| links(issue, bug));
-    let untested = issues.iter().filter(|it| !is_marked(it) && !it.ends_with("*(no test)*"));
+    let (issues, bugs) = (known_issues(), marked_bugs());
+    let named = BTreeSet::from_iter(issues.iter().flat_map(|it| bugs_of(it)));
+    let unlisted = Vec::from_iter(bugs.iter().filter(|bug| !named.contains(bug.as_str())));
+    assert!(unlisted.is_empty(), "no known issue names {unlisted:#?}");
+    let is_marked = |issue: &str| bugs_of(issue).any(|bug| bugs.contains(bug));
+    let admits = |issue: &str| issue.split(" <!--").next().unwrap().ends_with("*(no test)*");
+    let untested = issues.iter().filter(|it| !is_marked(it) && !admits(it));
     assert_eq!(Vec::from_iter(untested), [&""; 0], "remove these, or say that they have no test");
+}
+
+/// Its links are checked, so each of those bugs also has a file.
+#[test]
+fn the_journal_lists_the_bugs_of_the_known_issues_as_open() {
+    let index = fs::read_to_string(format!("{ROOT}/journal/README.md")).unwrap();
+    let section = index.split("\n## ").find(|it| it.starts_with("Open bugs")).unwrap();
+    let open = BTreeSet::from_iter(between(section, "](bugs/", &['.']));
+    let issues = known_issues();
+    let named = BTreeSet::from_iter(issues.iter().flat_map(|it| bugs_of(it)));
+    let odd = Vec::from_iter(open.symmetric_difference(&named));
+    assert!(odd.is_empty(), "journal/README.md and docs/known-issues.md differ in {odd:?}");
 }
