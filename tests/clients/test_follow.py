@@ -270,8 +270,13 @@ def test_the_cut_over_compares_swapped_and_unlogged_tables(move: Move) -> None:
     move.start()
     swap = "ALTER TABLE t RENAME TO x; ALTER TABLE spare RENAME TO t; ALTER TABLE x RENAME TO spare"
     ask(move.source, swap)
+    assert "the schemas differ" in move.run("--finish", status=1)
     said = move.run("--finish", "--accept-schema", status=1)
     assert "public.spare has 100 rows on the source, and 0" in said
+    # With the same swap on the target, and its rows put back, only the rows can stop it.
+    ask(move.target, swap, "INSERT INTO t TABLE spare", "DELETE FROM spare")
+    assert "public.spare has 100 rows on the source, and 0" in move.run("--finish", status=1)
+    ask(move.target, swap, "INSERT INTO t TABLE spare", "DELETE FROM spare")
     ask(move.source, swap, "ALTER TABLE spare SET UNLOGGED")
     move.run("--compare")
     ask(move.source, "INSERT INTO spare VALUES (1, 1)")
@@ -316,9 +321,16 @@ def test_the_cut_over_compares_a_table_whose_labels_were_swapped(move: Move) -> 
     move.start()
     for old, new in ("paid", "x"), ("due", "paid"), ("x", "due"):
         ask(move.source, f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'")
+    assert "the schemas differ" in move.run("--finish", status=1)
     assert "(1) has other values" in move.run("--finish", "--accept-schema", status=1)
+    # With the labels in one order again, only the rows can stop it.
+    for old, new in ("paid", "x"), ("due", "paid"), ("x", "due"):
+        ask(move.target, f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'")
+    ask(move.target, "UPDATE t SET history = '{paid}'")
+    assert "(1) has other values" in move.run("--finish", status=1)
     ask(move.source, "UPDATE t SET history = history || '{}'")
-    move.run("--finish", "--accept-schema")
+    move.run("--finish")
+    assert contents(move.target) == contents(move.source)
 
 
 @pytest.mark.parametrize("flags", [["--compare"], ["--finish", "--compare"]])
