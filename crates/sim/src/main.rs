@@ -48,6 +48,9 @@ struct Options {
     /// Runs Ferrowing on this many nodes with no faults, as `tests/instructions` does under callgrind.
     #[arg(long, value_name = "N")]
     counted_nodes: Option<usize>,
+    /// In that run, a consumer reads a slot of all tables.
+    #[arg(long, requires = "counted_nodes")]
+    counted_slot: bool,
 }
 
 fn main() -> ExitCode {
@@ -66,7 +69,7 @@ fn main() -> ExitCode {
     }
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
     if let Some(nodes) = options.counted_nodes {
-        println!("{}", baton_sim::sql::run_counted(nodes, first));
+        println!("{}", baton_sim::sql::run_counted(nodes, options.counted_slot, first));
         return ExitCode::SUCCESS;
     }
     let sweep = Sweep {

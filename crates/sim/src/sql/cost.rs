@@ -25,7 +25,7 @@ const WARM_UP: u32 = 4000;
 const COUNTED: u32 = 6000;
 
 /// Returns how many transactions were counted.
-pub fn run_counted(nodes: usize, seed: u64) -> u32 {
+pub fn run_counted(nodes: usize, has_slot: bool, seed: u64) -> u32 {
     let config = Config {
         network_delay: Delay::exactly_micros(50),
         disk_delay: Delay::exactly_micros(200),
@@ -40,6 +40,9 @@ pub fn run_counted(nodes: usize, seed: u64) -> u32 {
         }
         for sql in SCHEMA.replace(":accounts", &ACCOUNTS.to_string()).split_terminator(";\n") {
             clients[0].query(&Query::new(sql)).await.expect("the schema loads");
+        }
+        if has_slot {
+            subscribe(machines[0].address(SQL_PORT)).await;
         }
         let mut rng = Rng::with_seed(seed);
         load(&mut clients, WARM_UP, &mut rng).await;
@@ -79,6 +82,23 @@ async fn connect(address: SocketAddr) -> Connection {
             Err(_) => baton_host::sleep(Duration::from_millis(100)).await,
         }
     }
+}
+
+async fn subscribe(address: SocketAddr) {
+    let setting = Some(("replication", "database"));
+    let mut consumer =
+        Connection::open(address, Protocol::Simple, setting).await.expect("it logs in");
+    for sql in ["CREATE PUBLICATION p FOR ALL TABLES", "CREATE_REPLICATION_SLOT s LOGICAL pgoutput"]
+    {
+        consumer.query(&Query::new(sql)).await.expect("nothing fails");
+    }
+    let start = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')";
+    consumer.send(&[&Query::new(start)], None).await.expect("nothing fails");
+    baton_host::spawn(async move {
+        loop {
+            consumer.next_data().await.expect("the stream goes on");
+        }
+    });
 }
 
 async fn load(clients: &mut [Connection], transactions: u32, rng: &mut Rng) {
