@@ -630,3 +630,11 @@ The test of spare connections now runs at the level before, where they still ser
 `a_look_up_waits_for_a_frozen_node_to_be_fenced` required `57P01` of a commit that lost, since only that code had occurred. Once the cheaper path had changed the timing, one round gave `40001`. There the node woke, read the waiting `baton_outcome` question, aborted the transaction as it must, and refused the commit before it had learnt of its eviction. Guarantee 7 allows both codes, so the test was wrong. It now accepts `40001` only in a run in which a question is shown to have aborted a running transaction, and otherwise still requires `57P01`. Its seeds, its timing and its check of the outcome are unchanged. Its second reader found that no round had to get `57P01` any more, so one now must. The mark is not tied to this transaction's ID.
 
 `laggards::they_master_nothing_and_run_nothing_until_they_have_recovered` is new, and failed on one of its three seeds after later commits. Its limit on each seed's time is now [an expected failure](bugs/spared-node-still-slows-the-others.md) of its own, so the passing test is weaker than it was: it holds only the median seed to that limit.
+
+## Two cut-overs with `--accept-schema`
+
+When the outline of a schema grew, the tests of swapped tables and of swapped labels began to pass `--accept-schema`. A second reader found them looser: neither showed any more that a plain `--finish` refuses, or that it compares the rows, and the second no longer ended with one. Each now requires the refusal for the schema, and then makes the same change on the target and requires a plain `--finish` to name the rows, in the earlier words. Both end with a plain `--finish`. *Ran.*
+
+## Slots in doubt
+
+A slot now [waits for the operator](bugs/consumer-keeps-a-lost-commit.md) after two mirrors have gone on without the third. Both earlier stories of that now resume their slots, and then require the same rows and the same loss. The simulator's consumers used to fail the run at any `55000`. They now resume a slot that is in doubt, once for each skip of lives, and fail at any other.

@@ -150,7 +150,7 @@ pub async fn tidy(follower: &Follower, progress: &Progress, source: &mut Connect
     let is_baton = follower.target.connect(Purpose::Reading).await?.is_baton;
     if is_baton && back::open(&follower.reversed()?, progress).await? {
         follower.say(format_args!(
-            "note: the target keeps its changes in the slot {}, and its updates take locks meanwhile. \
+            "note: the target keeps its changes in the slot {}, which slows its writers. \
              To carry them back, run this command with --from and --to swapped. To stop that, add --abandon there",
             progress.name()
         ));

@@ -33,7 +33,7 @@ pub struct Cluster {
     pub scenario: Scenario,
     /// The first storage machine, which is the only one unless the scenario has mirrors.
     pub storage: Machine,
-    pub(crate) mirrors: RefCell<Vec<Machine>>,
+    pub mirrors: RefCell<Vec<Machine>>,
     pub(crate) block_servers: RefCell<Vec<Rc<BlockMachine>>>,
     pub(crate) nodes: Vec<NodeMachine>,
     pub(crate) twin: NodeMachine,
@@ -66,7 +66,7 @@ pub struct Cluster {
     /// When the session of the client at each port last began to store a commit, and under which ID.
     pub(crate) last_commits: RefCell<BTreeMap<u16, (baton_host::Instant, u64)>>,
     /// The options of storage's next start.
-    pub(crate) sole_survivor: Cell<bool>,
+    pub sole_survivor: Cell<bool>,
     pub accept_older: Cell<bool>,
     history: RefCell<History>,
     observer: RefCell<Option<Storage>>,

@@ -54,9 +54,9 @@ impl Stream {
             (types.collect::<Result<_>>()?, copied.collect::<Result<BTreeMap<_, _>>>()?);
 
         let (name, position, began) = (progress.name(), progress.position, Instant::now());
-        // It starts at what the slot has confirmed. Zero would say that we can't tell if the source has gone back.
+        // It starts at what the slot has confirmed.
         let command = format!(
-            "START_REPLICATION SLOT {name} LOGICAL 0/1 (proto_version '1', publication_names '{name}')"
+            "START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{name}')"
         );
         let started = loop {
             match connection.start_copy(&command).await {

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{now, sleep, timeout};
+use baton_model::LifeId;
 use baton_pgoutput::{Datum, Frame, Lsn, Message, Time, Tuple};
 use baton_simhost::random::{millis, one_in};
 
@@ -33,6 +34,8 @@ type Tables = BTreeMap<(String, String), Vec<String>>;
 
 enum Trouble {
     Passing,
+    /// The slot waits for an operator.
+    InDoubt,
     Wrong(Violation),
 }
 
@@ -45,6 +48,9 @@ impl From<Violation> for Trouble {
 impl From<Failure> for Trouble {
     fn from(failure: Failure) -> Self {
         match failure.code() {
+            Some("55000") if matches!(&failure, Failure::Refused { message, .. } if message.contains("is in doubt")) => {
+                Self::InDoubt
+            }
             Some(code) if !PASSING.contains(&code) => {
                 Checker::Feed.violation(format!("a consumer got {failure:?}")).into()
             }
@@ -62,6 +68,12 @@ struct Subscriber<'c> {
     /// It may ask to resume here, within the next transaction.
     resumes_at: Lsn,
     writes: Vec<Register>,
+    /// The cluster's, before the slot was made or last resumed.
+    last_life: LifeId,
+}
+
+fn last_life(cluster: &Cluster) -> LifeId {
+    cluster.saved_lives.borrow().values().copied().max().expect("storage has admitted a life")
 }
 
 fn is_copied(table: &str) -> bool {
@@ -134,6 +146,9 @@ async fn persist<T>(mut work: impl AsyncFnMut() -> Result<T, Trouble>) -> Verdic
         match work().await {
             Ok(output) => return Ok(output),
             Err(Trouble::Wrong(violation)) => return Err(violation),
+            Err(Trouble::InDoubt) => {
+                return Err(Checker::Feed.violation("a slot is in doubt".to_owned()));
+            }
             Err(Trouble::Passing) => sleep(millis(1..100)).await,
         }
     }
@@ -250,10 +265,26 @@ impl Subscriber<'_> {
         Ok(())
     }
 
+    /// Does what an operator would who knows that no commit was lost. Only a skip of lives may make that necessary.
+    async fn resume(&mut self) -> Result<(), Trouble> {
+        let last_life = last_life(self.cluster);
+        if !last_life.has_skipped_since(self.last_life) {
+            return Err(Trouble::InDoubt);
+        }
+        let sql = format!("SELECT baton_resume_slot('{}')", self.slot);
+        ask(&mut open(self.cluster, false).await?, &sql).await?;
+        self.last_life = last_life;
+        Ok(())
+    }
+
     async fn reach(&mut self, goal: Lsn) -> Verdict {
         require!(Checker::Feed, self.position <= goal, "the stream has gone back to {goal}");
         while self.position < goal {
-            persist(async || self.follow(goal).await).await?;
+            let follow = async || match self.follow(goal).await {
+                Err(Trouble::InDoubt) => self.resume().await,
+                outcome => outcome,
+            };
+            persist(follow).await?;
         }
         Ok(())
     }
@@ -307,6 +338,7 @@ pub async fn subscriber(cluster: Rc<Cluster>) {
         Ok((snapshot(&cluster, &slot).await?, slot))
     };
     let run = async {
+        let last_life = last_life(&cluster);
         let ((position, copy), slot) = persist(subscribe).await?;
         let mut subscriber = Subscriber {
             cluster: &cluster,
@@ -315,6 +347,7 @@ pub async fn subscriber(cluster: Rc<Cluster>) {
             position,
             resumes_at: position,
             writes: Vec::new(),
+            last_life,
         };
         subscriber.keep_up().await?;
         cluster.history().streamed.push(subscriber.writes);

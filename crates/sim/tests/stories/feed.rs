@@ -1,4 +1,6 @@
-//! Slots, after two mirrors have gone on without the third. They can't tell whether that has lost commits.
+//! Slots, after an operator has had storage go on in a way that may have lost commits.
+
+use std::net::SocketAddr;
 
 use baton_pgoutput::{Datum, Frame, Lsn, Message};
 use baton_sim::sql::{Connection, Protocol, Query, ask_at};
@@ -32,9 +34,12 @@ async fn publish(stage: &Stage, slots: &[&str]) {
 
 /// The rows that a slot gives until the `goal`, or its error's code.
 async fn read(stage: &Stage, slot: &str, from: Lsn, goal: Lsn) -> String {
+    read_at(stage.sql_address(1), slot, from, goal).await
+}
+
+async fn read_at(node: SocketAddr, slot: &str, from: Lsn, goal: Lsn) -> String {
     let setting = Some(("replication", "database"));
-    let mut consumer =
-        Connection::open(stage.sql_address(1), Protocol::Simple, setting).await.unwrap();
+    let mut consumer = Connection::open(node, Protocol::Simple, setting).await.unwrap();
     let options = "(proto_version '1', publication_names 'p')";
     let start = Query::new(format!("START_REPLICATION SLOT {slot} LOGICAL {from} {options}"));
     consumer.send(&[&start], None).await.unwrap();
@@ -63,11 +68,18 @@ async fn replace_third_mirror(stage: &Stage, second: Option<DiskImage>) {
         stage.data_is_lost.set(true);
         stage.mirrors()[1].disk().restore(older);
     }
+    serve_again(stage).await;
+}
+
+async fn serve_again(stage: &Stage) {
     stage.heal();
     stage.connect_observer().await;
     stage.whole().await;
     stage.mirrors_whole().await;
 }
+
+const RESUME: &str =
+    "SELECT baton_resume_slot(slot_name) FROM pg_replication_slots WHERE wal_status = 'unreserved'";
 
 const STATUS: &str = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
 
@@ -86,10 +98,13 @@ fn a_slot_outlasts_the_replacement_of_an_awaited_mirror() {
         assert!(end.0 > 2 << 44, "the stream has leapt twice");
         // Its bound is checked meanwhile.
         millis(2500).await;
-        assert_eq!(ask(stage, STATUS).await, "reserved reserved");
-        assert_eq!(read(stage, "behind", first, end).await, "2345");
+        assert_eq!(ask(stage, STATUS).await, "unreserved unreserved");
+        assert_eq!(read(stage, "behind", first, end).await, "55000");
         assert_eq!(read(stage, "current", Lsn(0), end).await, "55000");
+        ask(stage, RESUME).await;
+        assert_eq!(ask(stage, STATUS).await, "reserved reserved");
         millis(100).await;
+        assert_eq!(read(stage, "behind", first, end).await, "2345");
         assert_eq!(read(stage, "current", Lsn(second.0 + 1), end).await, "345");
         millis(100).await;
         ask(stage, &format!("SELECT pg_replication_slot_advance('current', '{end}')")).await;
@@ -112,10 +127,126 @@ fn a_consumer_that_has_seen_a_commit_which_the_mirrors_have_lost_loses_its_slot(
         replace_third_mirror(stage, Some(older)).await;
         let end = insert(stage, 3).await;
         assert_eq!(ask(stage, "SELECT id FROM t ORDER BY id").await, "1 3");
+        ask(stage, RESUME).await;
         assert_eq!(read(stage, "ahead", lost, end).await, "55000", "it is served");
         assert_eq!(read(stage, "behind", kept, end).await, "3");
         assert_eq!(ask(stage, STATUS).await, "lost reserved");
     };
     (0..3).for_each(|seed| tell_once(mirrored(seed), story));
     expose_in("feed-rule-2-lost-position-is-served", mirrored, story);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WayOn {
+    Replace,
+    Abandon,
+    SoleSurvivor,
+    AcceptOlder,
+}
+
+/// The consumer passes a commit on, stores no position, and comes back with its earlier one. When two mirrors go on,
+/// their disks and its request are the same whether or not there was that commit, so it must be refused in both cases.
+#[test]
+fn a_consumer_that_names_no_lost_position_is_refused_all_the_same() {
+    let story = |way_on: WayOn, has_lost: bool| {
+        async move |stage: &Stage| {
+            publish(stage, &["s"]).await;
+            let kept = insert(stage, 1).await;
+            millis(500).await;
+            let mirrors = stage.mirrors();
+            let older = mirrors[mirrors.len() / 2];
+            if stage.is_mirrored() {
+                mirrors[0].kill();
+            }
+            let image = older.disk().image();
+            if has_lost {
+                let lost = insert(stage, 2).await;
+                assert_eq!(read(stage, "s", kept, lost).await, "2");
+            }
+            stage.disconnect_observer();
+            stage.data_is_lost.set(true);
+            older.kill();
+            older.disk().restore(image);
+            if way_on == WayOn::AcceptOlder {
+                // Only a node that is still running can find the folder out.
+                stage.folder_is_older.set(true);
+                stage.start_storage();
+                while older.is_running() {
+                    millis(1).await;
+                }
+            }
+            stage.servers().into_iter().for_each(Machine::cut_power);
+            match way_on {
+                WayOn::Replace => mirrors[2].disk().restore(DiskImage::default()),
+                WayOn::Abandon => {
+                    mirrors[..2].iter().for_each(|&mirror| stage.start_mirror(mirror));
+                    stage.connect_observer().await;
+                    assert!(stage.abandon(mirrors[2]).await);
+                    mirrors[2].disk().restore(DiskImage::default());
+                }
+                WayOn::SoleSurvivor => {
+                    stage.mirrors.replace(vec![mirrors[0]]);
+                    stage.sole_survivor.set(true);
+                }
+                WayOn::AcceptOlder => stage.accept_older.set(true),
+            }
+            serve_again(stage).await;
+            stage.sole_survivor.set(false);
+            assert_eq!(read(stage, "s", kept, kept).await, "55000", "{way_on:?}: it is served");
+            let end = insert(stage, 3).await;
+            assert_eq!(ask(stage, "SELECT id FROM t ORDER BY id").await, "1 3");
+            if let WayOn::SoleSurvivor | WayOn::AcceptOlder = way_on {
+                return assert_eq!(ask(stage, STATUS).await, "lost");
+            }
+            // Neither a restart nor the consumer's own call ends the doubt.
+            ask(stage, &format!("SELECT pg_replication_slot_advance('s', '{kept}')")).await;
+            stage.servers().into_iter().for_each(Machine::cut_power);
+            serve_again(stage).await;
+            assert_eq!(read(stage, "s", kept, end).await, "55000");
+            ask(stage, RESUME).await;
+            millis(100).await;
+            assert_eq!(read(stage, "s", kept, end).await, "3");
+        }
+    };
+    for seed in 0..2 {
+        for way_on in [WayOn::Replace, WayOn::Abandon, WayOn::SoleSurvivor] {
+            tell_once(mirrored(seed), story(way_on, true));
+        }
+        tell_once(Scenario::story(Stack::Sql, 3, seed), story(WayOn::AcceptOlder, true));
+        tell_once(mirrored(seed), story(WayOn::Replace, false));
+    }
+    let violation =
+        expose_in("feed-rule-2-doubted-slot-is-served", mirrored, story(WayOn::Replace, true));
+    assert!(violation.detail.contains("it is served"), "{violation}");
+}
+
+/// They may be the disks themselves, or snapshots that lack the last commits. No two use the same positions again.
+#[test]
+fn three_mirrors_at_new_addresses_put_the_slots_in_doubt() {
+    let story = async |stage: &Stage| {
+        publish(stage, &["s"]).await;
+        let kept = insert(stage, 1).await;
+        let copies = [stage.start_snapshot(), stage.start_snapshot()];
+        let lost = insert(stage, 2).await;
+        assert_eq!(read(stage, "s", kept, lost).await, "2");
+        let mut ends = Vec::new();
+        for copy in copies {
+            let [node, ..] = [0, 1, 2].map(|node| copy.start_node(node));
+            ask_at(node, "INSERT INTO t VALUES (3)").await;
+            let end: Lsn = ask_at(node, "SELECT pg_current_wal_lsn()").await[0][0].parse().unwrap();
+            assert_eq!(read_at(node, "s", kept, end).await, "55000", "it is served");
+            ask_at(node, RESUME).await;
+            millis(100).await;
+            assert_eq!(read_at(node, "s", kept, end).await, "3");
+            millis(100).await;
+            assert_eq!(read_at(node, "s", lost, end).await, "55000");
+            assert_eq!(ask_at(node, STATUS).await, [["lost"]]);
+            ends.push(end.0);
+        }
+        assert!(ends[0].abs_diff(ends[1]) > 1 << 20, "{ends:?}");
+        assert_eq!(ask(stage, STATUS).await, "reserved");
+    };
+    (0..2).for_each(|seed| tell_once(mirrored(seed), story));
+    let violation = expose_in("feed-rule-2-copy-unnoticed", mirrored, story);
+    assert!(violation.detail.contains("it is served"), "{violation}");
 }

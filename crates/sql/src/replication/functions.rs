@@ -25,6 +25,7 @@ declare_functions! {
     pg_logical_emit_message(Bool, Text, Bytea) -> PgLsn, Volatile;
     pg_get_publication_tables(Text) -> Array(Record.oid()), Stable;
     pg_get_replica_identity_index(RegClass) -> RegClass, Stable;
+    baton_resume_slot(Name) -> Void, Volatile;
     baton_revision(Oid) -> Text, Stable;
 }
 
@@ -55,6 +56,10 @@ pub(crate) async fn call(env: &Environment, function: &str, args: &[Value]) -> R
                 return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}"));
             }
             slot_at(position)
+        }
+        "baton_resume_slot" => {
+            env.require_first_run("resuming a replication slot")?;
+            env.resume_slot(name()).await.map(|()| Value::VOID)?
         }
         // As on any primary.
         "pg_last_wal_receive_lsn" | "pg_last_wal_replay_lsn" => Value::Null,

@@ -45,14 +45,18 @@ pub(crate) fn refusal(name: &str, refusal: Refusal) -> SqlError {
             sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{slot} is lost, because {loss}")
                 .with_hint("Drop it, make a new one, and copy the tables again.")
         }
-        Refusal::Unproven(leap) => {
-            let message = format!("{slot} must be started at its consumer's own position");
+        Refusal::InDoubt(leap) => {
+            let message = format!(
+                "{slot} is in doubt, because the database may have lost commits that its consumer has got"
+            );
             sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
                 .with_detail(format!(
-                    "Two storage replicas have gone on without the third. Anything that the consumer had got past {} by then is lost.",
+                    "Two storage replicas have gone on without the third, or all three at new addresses. Any change past {} that the consumer had got by then is not in the database.",
                     Lsn(leap)
                 ))
-                .with_hint("Give the last position that it has got, in place of 0/0.")
+                .with_hint(format!(
+                    "If no disk was put back to an earlier state, or the consumer has no such change, run SELECT baton_resume_slot('{name}'). Otherwise drop the slot, make a new one, and copy the tables again."
+                ))
         }
         Refusal::Beyond(end) => {
             let message =
@@ -194,6 +198,12 @@ impl Environment {
 
     pub(crate) async fn claim_slot(&self, name: &str) -> Result<Rc<Claim>> {
         self.try_to_claim(name, Some(self.database.oid)).await?.map_err(|it| refusal(name, it))
+    }
+
+    pub(crate) async fn resume_slot(&self, name: &str) -> Result<()> {
+        require_right(self)?;
+        check_name(name)?;
+        self.on_feed(self.service.database.resume_slot(name)).await?.map_err(|it| refusal(name, it))
     }
 
     pub(crate) async fn drop_slot(&self, name: &str, waits: bool) -> Result<()> {

@@ -88,7 +88,8 @@ pub(super) async fn slots(env: &Environment, out: &mut Output) -> Result<()> {
             Stage::Lost(_) => set!(out, confirmed_flush_lsn = position, wal_status = "lost"),
             Stage::Ready => {
                 set!(out, restart_lsn = position.clone(), confirmed_flush_lsn = position);
-                set!(out, wal_status = if lag > most { "unreserved" } else { "reserved" });
+                let is_at_risk = lag > most || slot.doubt.is_some();
+                set!(out, wal_status = if is_at_risk { "unreserved" } else { "reserved" });
                 set!(out, safe_wal_size = i64::try_from(most).ok().map(|most| most - lag as i64));
             }
         }

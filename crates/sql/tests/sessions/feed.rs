@@ -463,9 +463,12 @@ fn a_stream_takes_the_right_to_replicate_and_to_bypass_policies() {
         let login = [("user", "u"), ("database", "baton"), ("replication", "database")];
         assert_eq!(node.connect_with(&login).await.err().unwrap().state.to_string(), "42501");
         let mut user = node.connect_with(&login[..2]).await.unwrap();
-        for sql in
-            ["SELECT pg_drop_replication_slot('s')", "DROP PUBLICATION p", "CREATE PUBLICATION q"]
-        {
+        for sql in [
+            "SELECT pg_drop_replication_slot('s')",
+            "SELECT baton_resume_slot('s')",
+            "DROP PUBLICATION p",
+            "CREATE PUBLICATION q",
+        ] {
             assert_eq!(user.ask(sql).await, "ERROR:  42501", "{sql}");
         }
         session.run("ALTER USER u REPLICATION; GRANT CREATE ON DATABASE baton TO u").await;

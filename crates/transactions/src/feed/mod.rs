@@ -7,7 +7,8 @@
 //!
 //! 1. While the feed is on, the horizon never passes what is sealed, so the times of later commits stay known.
 //! 2. A gap is an error. Where one can't be ruled out, the slots are *lost*. Where the database may only have lost
-//!    the stream's last rounds, the stream *leaps* over their positions, and a slot is lost if its reader names one.
+//!    the stream's last rounds, the stream *leaps* over their positions. Nothing is left to say whether a reader got
+//!    them, so each slot is *in doubt* until an operator resumes it, and is lost if its reader names such a position.
 //! 3. A position is an offset in the stream. Each record has its own, at least eight from the next.
 //! 4. A reader gets each transaction whose commit is not below its starting position, whole.
 //! 5. What a reader is told that it has passed holds no transaction that it has yet to get.

@@ -14,11 +14,19 @@ use crate::{Database, Error, Isolation, Need, Result};
 const FIRST_NUMBER: u32 = 3;
 
 impl Feed {
+    /// Whether lives have been skipped since the last round, and whether the database has got a new ID. Two mirrors
+    /// that go on without the third do the first, three at new addresses the second, and a restore both.
+    fn breaks(&self) -> [bool; 2] {
+        let life = &self.transaction().node().life;
+        let has_skipped = life.view().last_life.has_skipped_since(self.head.last_life);
+        let is_renamed =
+            life.database() != self.head.identity && !planted!("feed-rule-2-copy-unnoticed");
+        [has_skipped, is_renamed].map(|it| it && !planted!("feed-rule-2-restore-unnoticed"))
+    }
+
     /// Whether the database may have gone on from an earlier point since the last round.
     pub(super) fn may_have_gone_back(&self) -> bool {
-        let last_life = self.transaction().node().life.view().last_life;
-        last_life.has_skipped_since(self.head.last_life)
-            && !planted!("feed-rule-2-restore-unnoticed")
+        self.breaks().contains(&true)
     }
 
     /// Says whether the stream has come up to the snapshot.
@@ -26,14 +34,14 @@ impl Feed {
         let (now, trees) = (self.statement.snapshot().await?, self.trees_of_notes().await?);
         let mut harvest = Harvest::empty(now);
         let identity = self.transaction().node().life.database();
-        let is_restored = self.may_have_gone_back() && identity != self.head.identity;
+        let is_restored = self.breaks() == [true; 2];
         if is_restored {
             self.lose_all(Loss::Restore).await?;
         }
         if self.may_have_gone_back() {
             rare!("feed: the stream leaps");
-            self.tell_slots_of_leap().await?;
-            self.leap().await?;
+            let leap = self.leap().await?;
+            self.put_slots_in_doubt(leap).await?;
         }
         if !is_restored && self.slots().await?.iter().any(|slot| slot.stage == Stage::Ready) {
             if self.transaction().node().horizon.get() > self.head.sealed {

@@ -3,13 +3,14 @@
 //! Whoever uses one has a [`Claim`], which is an ID that never commits. The row names that, so the slot is free
 //! again as soon as the claim is dropped or its life is fenced.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::store::{COMMIT_BYTES, Feed, LATEST, LEAP, SLOTS, decode, encode, malformed};
+use super::store::{COMMIT_BYTES, Feed, LATEST, SLOTS, decode, encode, malformed};
 use super::{Cursor, Position};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::Writer;
@@ -32,20 +33,25 @@ pub struct Slot {
     pub is_temporary: bool,
     /// The last claim, with the process ID of its session.
     holder: (Xid, i32),
-    /// Where the leaps begin that it has yet to pass (rule 2).
-    leaps: Vec<Position>,
+    /// The leaps that it has yet to pass (rule 2).
+    leaps: Vec<Range<Position>>,
+    /// Where the first leap begins since it was made or last resumed. Nothing is read from it meanwhile.
+    pub doubt: Option<Position>,
 }
 
 impl Slot {
     /// How many bytes of the stream it needs, if that ends here.
     pub fn lag(&self, end: Position) -> u64 {
-        end.saturating_sub(self.confirmed + LEAP * self.leaps.len() as u64)
+        end.saturating_sub(
+            self.confirmed + self.leaps.iter().map(|it| it.end - it.start).sum::<u64>(),
+        )
     }
 
     /// Whether a consumer that has got this far has seen a round that the database has lost.
     fn is_refuted_by(&self, position: Position) -> bool {
-        let is_within =
-            |&leap: &Position| leap + (COMMIT_BYTES as u64) < position && position < leap + LEAP;
+        let is_within = |leap: &Range<Position>| {
+            leap.start + (COMMIT_BYTES as u64) < position && position < leap.end
+        };
         self.leaps.iter().any(is_within) && !planted!("feed-rule-2-lost-position-is-served")
     }
 }
@@ -84,8 +90,8 @@ pub enum Refusal {
     Lost(Loss),
     /// The stream ends at this position, which is before the one that was given.
     Beyond(Position),
-    /// The stream leaps at this position, and the reader has not said how far it had got.
-    Unproven(Position),
+    /// The stream leaps at this position, and the slot's reader may have got more than that before.
+    InDoubt(Position),
 }
 
 /// The right to use one slot.
@@ -176,13 +182,14 @@ impl Feed {
         Ok(())
     }
 
-    /// Call it just before the leap.
-    pub(super) async fn tell_slots_of_leap(&self) -> Result<()> {
+    pub(super) async fn put_slots_in_doubt(&self, leap: Range<Position>) -> Result<()> {
         for Slot { name, .. } in self.slots().await? {
             if let Some(mut slot) =
                 self.lock_slot(&name).await?.filter(|it| it.stage == Stage::Ready)
             {
-                slot.leaps.push(self.end());
+                tracing::warn!(slot = name, "a replication slot is in doubt, until it is resumed");
+                slot.doubt.get_or_insert(leap.start);
+                slot.leaps.push(leap.clone());
                 self.put_slot(&slot).await?;
             }
         }
@@ -247,6 +254,14 @@ impl Database {
         commit(&feed.statement).await
     }
 
+    /// The same as [`Self::lock_slot`], once any leap that is due has been made. No life outlasts what causes one.
+    async fn lock_slot_after_leaps(&self, name: &str) -> Result<Option<LockedSlot>> {
+        if self.own_transaction().feed().await?.is_some_and(|feed| feed.may_have_gone_back()) {
+            self.seal_feed().await?;
+        }
+        self.lock_slot(name).await
+    }
+
     async fn lock_slot(&self, name: &str) -> Result<Option<LockedSlot>> {
         let transaction = self.own_transaction();
         let _need = transaction.connection().declare_need(Need::Vital);
@@ -278,9 +293,9 @@ impl Database {
         let claim = self.new_claim(&transaction, name);
         let (name, holder) = (name.to_owned(), (claim.writer.xid, pid));
         let (stage, confirmed) = (Stage::Reserved, feed.end());
-        let leaps = Vec::new();
-        feed.put_slot(&Slot { name, database, stage, confirmed, is_temporary, holder, leaps })
-            .await?;
+        let (leaps, doubt) = Default::default();
+        let slot = Slot { name, database, stage, confirmed, is_temporary, holder, leaps, doubt };
+        feed.put_slot(&slot).await?;
         if !feed.head.is_on {
             (feed.head.is_on, feed.head.sealed) = (true, feed.statement.snapshot().await?);
             feed.save().await?;
@@ -300,11 +315,9 @@ impl Database {
         name: &str,
         (database, pid): (Option<u32>, i32),
     ) -> Result<Result<Claim, Refusal>> {
-        // No claim outlasts a skip of lives, so each finds the stream's leaps made.
-        if self.own_transaction().feed().await?.is_some_and(|feed| feed.may_have_gone_back()) {
-            self.seal_feed().await?;
-        }
-        let Some(mut locked) = self.lock_slot(name).await? else { return Ok(Err(Refusal::Absent)) };
+        let Some(mut locked) = self.lock_slot_after_leaps(name).await? else {
+            return Ok(Err(Refusal::Absent));
+        };
         let LockedSlot { feed, slot, .. } = &mut locked;
         if let Some(pid) = feed.user_of(slot).await? {
             return locked.refuse(Refusal::Held(pid)).await;
@@ -316,6 +329,18 @@ impl Database {
         let claim = self.new_claim(feed.transaction(), name);
         slot.holder = (claim.writer.xid, pid);
         locked.save().await.map(|()| Ok(claim))
+    }
+
+    /// Ends a slot's doubt, and moves nothing. It takes no claim, since the slot's consumer keeps trying for that.
+    pub async fn resume_slot(&self, name: &str) -> Result<Result<(), Refusal>> {
+        let Some(mut locked) = self.lock_slot_after_leaps(name).await? else {
+            return Ok(Err(Refusal::Absent));
+        };
+        if let Stage::Lost(loss) = locked.slot.stage {
+            return locked.refuse(Refusal::Lost(loss)).await;
+        }
+        locked.slot.doubt = None;
+        locked.save().await.map(Ok)
     }
 }
 
@@ -375,7 +400,7 @@ impl Claim {
         }
         let confirmed = slot.confirmed.max(position.min(locked.feed.end()));
         slot.confirmed = confirmed;
-        slot.leaps.retain(|leap| leap + LEAP > confirmed);
+        slot.leaps.retain(|leap| leap.end > confirmed);
         locked.save().await.map(|()| Ok(confirmed))
     }
 
@@ -397,8 +422,10 @@ impl Claim {
             Ok(slot) if slot.is_refuted_by(position) => {
                 Ok(Err(self.confirm(position).await?.err().unwrap_or(Refusal::Absent)))
             }
-            Ok(slot) if let (0, Some(&leap)) = (position, slot.leaps.first()) => {
-                Ok(Err(Refusal::Unproven(leap)))
+            Ok(Slot { doubt: Some(leap), .. })
+                if !planted!("feed-rule-2-doubted-slot-is-served") =>
+            {
+                Ok(Err(Refusal::InDoubt(leap)))
             }
             // Some clients add one to each position. Any further, and they would miss what is yet to be sealed.
             Ok(_) if position > feed.end() + COMMIT_BYTES as u64 => {

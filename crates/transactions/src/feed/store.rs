@@ -10,7 +10,7 @@
 //! In the stream, a transaction is its [`Stamp`], its note, and eight bytes that stand for its commit. A leap is the
 //! stamp of a very long transaction of no database, whose other bytes are not stored.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use baton_model::{LifeId, Timestamp};
@@ -35,8 +35,9 @@ const TREES: u8 = 2;
 const CHUNKS: u8 = 3;
 /// Consumers take zero for no position.
 pub(super) const FIRST_POSITION: Position = 1 << 24;
-/// Consumers may have seen commits that the database has lost, so their positions are never used again.
-pub(super) const LEAP: Position = 1 << 44;
+/// Consumers may have seen commits that the database has lost, so their positions are never used again. A leap is
+/// up to twice this long by chance, since an earlier one from the same place may have been lost too.
+const LEAP: Position = 1 << 44;
 const CHUNK_BYTES: usize = 128 << 10;
 const CHUNKS_FREED_AT_ONCE: usize = 2048;
 pub(super) const COMMIT_BYTES: usize = 8;
@@ -54,7 +55,7 @@ pub(super) struct Head {
     pub time: i64,
     /// The cluster's, at the last round. A restore or an override skips many.
     pub last_life: LifeId,
-    /// The database's ID then, which only two mirrors that go on without the third keep through such a skip.
+    /// The database's ID then.
     pub identity: u64,
 }
 
@@ -306,11 +307,14 @@ impl Feed {
         Ok(())
     }
 
-    pub(super) async fn leap(&mut self) -> Result<()> {
+    pub(super) async fn leap(&mut self) -> Result<Range<Position>> {
         let (first, Head { number, time, .. }) = (self.end(), self.head);
-        let stamp = Stamp { commit: first + LEAP - COMMIT_BYTES as u64, database: 0, number, time };
+        let commit = first + LEAP + baton_host::random_u64() % LEAP;
+        let stamp = Stamp { commit, database: 0, number, time };
         self.append(first, &stamp.to_bytes()).await?;
-        self.store_chunk().await.map(|()| self.head.end = stamp.end())
+        self.store_chunk().await?;
+        self.head.end = stamp.end();
+        Ok(first..stamp.end())
     }
 
     async fn store_chunk(&mut self) -> Result<()> {
