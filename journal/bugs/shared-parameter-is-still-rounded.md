@@ -9,7 +9,7 @@
 **Cause:** [The first fix](shared-parameter-is-rounded.md) let a parameter have a domain that only some of its uses obeyed. So its value depended on whether anything had applied that domain before the plan ran. And `SET` converted each value before it read the next, which thus saw the first column's type.
 
 **Fix:** As in PostgreSQL 15, a parameter has one type, with its domain, and every use obeys it. Two inferences that differ give `42P08`, also for a domain and its base type. `SET` reads all its values before it converts any, and an `INSERT` converts each row of `VALUES` before it reads the next.
-A new plan keeps the parameters' domains, and adds none. A statement whose session has moved has only its base types with it, so its domains are those that a new `Parse` would infer.
+A new plan keeps the parameters' domains, and adds none. They [move with it](moved-statement-rounds-its-parameter.md).
 
 **Test:** sql `parameters::a_parameter_has_one_value_on_every_route` and `a_migration_neither_gives_a_parameter_a_domain_nor_takes_it`.
 

@@ -8,10 +8,10 @@ use crate::raw::{Raw, extended, query};
 use crate::stage::{Stage, millis, tell, tell_against};
 use crate::standing::synced;
 
-const ADD: &str = "UPDATE account SET balance = balance + 0 WHERE id = 1 RETURNING balance";
+pub const ADD: &str = "UPDATE account SET balance = balance + 0 WHERE id = 1 RETURNING balance";
 
 /// Returns a client whose node is not the home of account 1.
-async fn client_away_from_home(stage: &Stage) -> Raw {
+pub async fn client_away_from_home(stage: &Stage) -> Raw {
     stage.spread_sessions().await;
     let mut sessions = join_all((0..3).map(|node| stage.direct_to(node))).await;
     let schema = "CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0);

@@ -4,6 +4,7 @@ mod audit;
 mod belongings;
 mod between;
 mod copies;
+mod domains;
 mod exchanges;
 mod failover;
 mod forms;

@@ -287,10 +287,10 @@ fn shape(prepared: &baton_query::Prepared) -> u64 {
         columns.iter().map(|it| (&*it.name, it.ty, it.typmod, it.origin)).collect::<Vec<_>>()
     });
     let shape = digest(&(prepared.parameters(), columns));
-    // A domain's modifier decides what a parameter's text means.
-    let modified =
-        prepared.declared_parameters().iter().enumerate().filter(|(_, it)| it.typmod >= 0);
-    modified.fold(shape, |shape, (at, it)| digest(&(shape, at, it.typmod)))
+    // A domain decides what a parameter's text means, and which values it may have.
+    let declared = prepared.declared_parameters().iter().enumerate();
+    let narrowed = declared.filter(|(_, it)| it.typmod >= 0 || it.domain.is_some());
+    narrowed.fold(shape, |shape, (at, it)| digest(&(shape, at, it.typmod, it.domain)))
 }
 
 fn digest(value: &impl serde::Serialize) -> u64 {

@@ -6,11 +6,15 @@ use std::sync::Arc;
 
 use baton_catalog::Declared;
 use baton_syntax::{Explain, Query, Statement};
-use baton_values::{FIRST_USER_OID, Result, Type, check_kept, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Result, Type, check_kept, sql_error};
+use smallvec::SmallVec;
 
 use super::plan::KeptPlan;
 use super::{Plan, Source};
 use crate::environment::Environment;
+
+/// Each parameter's domain, if it has one.
+pub(super) type Domains = SmallVec<[Option<Oid>; 8]>;
 
 pub(crate) struct Prepared {
     pub source: Arc<Source>,
@@ -87,12 +91,16 @@ impl Prepared {
 
     /// A parameter's type, with the domain that it had in the last plan.
     pub fn parameter(&self, env: &Environment, at: usize) -> Declared {
-        declared(env, self.last_plan().as_deref(), at, self.types[at])
+        declared(env, &self.domains(), at, self.types[at])
+    }
+
+    pub(super) fn domains(&self) -> Domains {
+        self.last_plan().map(|plan| domains_in(&plan)).unwrap_or_default()
     }
 
     /// What gives another plan of its query the same parameters.
     pub fn declarations(&self, env: &Environment) -> Vec<Option<Type>> {
-        declarations(env, self.last_plan().as_deref(), &self.types)
+        declarations(env, &self.domains(), &self.types)
     }
 
     /// A plan that holds now, with its locks taken.
@@ -111,7 +119,7 @@ impl Prepared {
 
     async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {
         let told = (&self.types[..], last.result_type());
-        let plan = plan_again(env, &self.source, told, Some(last)).await?;
+        let plan = plan_again(env, &self.source, told, Some(domains_in(last))).await?;
         let kept = self.plan.as_ref().expect("it was planned");
         if let Some(total) = &self.total {
             let before = self.plan_bytes.get();
@@ -129,29 +137,33 @@ fn raise(total: &Cell<usize>, bytes: usize) -> Result<()> {
     check_kept(bytes, "prepared statements").map(|()| total.set(bytes))
 }
 
-/// `ty`, or the plan's domain over it if that still exists.
-fn declared(env: &Environment, plan: Option<&Plan>, at: usize, ty: Type) -> Declared {
-    let domain = plan.and_then(|plan| plan.prepared.declared_parameters().get(at)?.domain);
-    let domain = domain.and_then(|oid| env.access.directory().declared(oid));
+fn domains_in(plan: &Plan) -> Domains {
+    plan.prepared.declared_parameters().iter().map(|it| it.domain).collect()
+}
+
+/// `ty`, or its domain if that still exists.
+fn declared(env: &Environment, domains: &Domains, at: usize, ty: Type) -> Declared {
+    let domain = domains.get(at).and_then(|&oid| env.access.directory().declared(oid?));
     domain.filter(|it| it.ty == ty).unwrap_or(ty.into())
 }
 
-fn declarations(env: &Environment, plan: Option<&Plan>, types: &[Type]) -> Vec<Option<Type>> {
-    (0..).zip(types).map(|(at, &ty)| Type::from_oid(declared(env, plan, at, ty).oid())).collect()
+fn declarations(env: &Environment, domains: &Domains, types: &[Type]) -> Vec<Option<Type>> {
+    (0..).zip(types).map(|(at, &ty)| Type::from_oid(declared(env, domains, at, ty).oid())).collect()
 }
 
 /// Plans a query whose client has been told the types of its parameters and of its result. As in PostgreSQL,
-/// the parameters keep the domains of the `last` plan too. A statement from another node has none.
+/// the parameters keep their `domains` too. If those are unknown, they are what a new `Parse` would give.
 pub(super) async fn plan_again(
     env: &Environment,
     source: &Source,
     (types, result_type): (&[Type], u64),
-    last: Option<&Plan>,
+    domains: Option<Domains>,
 ) -> Result<Arc<Plan>> {
     let mut plan = source.plan(env).await;
-    let kept = declarations(env, last.or(plan.as_deref().ok()), types);
+    let domains = domains.or_else(|| plan.as_deref().ok().map(domains_in));
+    let kept = declarations(env, &domains.unwrap_or_default(), types);
     let keeps_them = |plan: &Arc<Plan>| {
-        plan.prepared.parameters() == types && declarations(env, Some(plan), types) == kept
+        plan.prepared.parameters() == types && declarations(env, &domains_in(plan), types) == kept
     };
     if !plan.as_ref().is_ok_and(keeps_them) {
         plan = Plan::new(env, source.query().expect("it was planned"), &kept).await;

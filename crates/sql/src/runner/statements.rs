@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::names::{ByName, check_count};
-use super::prepared::plan_again;
+use super::prepared::{Domains, plan_again};
 use super::reading::LiteralReading;
 use super::{Caller, Outcome, Prepared, Runner, Source, Undo};
 use crate::environment::Environment;
@@ -41,8 +41,7 @@ pub(crate) enum Kept {
     Dormant(Bytes),
 }
 
-/// All that a statement follows from, and all that its client knows of it. Its plan's
-/// [`LiteralReading`] comes behind it, if there is one.
+/// All that a statement follows from, and all that its client knows of it. Its [`Meaning`] comes behind it.
 #[derive(Serialize, Deserialize)]
 struct Definition<'a> {
     sql: &'a str,
@@ -52,10 +51,23 @@ struct Definition<'a> {
     result_type: u64,
 }
 
+/// What a statement's first plan has settled for all later ones. Level 2 sends only the reading, if there is
+/// one. Level 3 sends all of it behind a zero, with which no reading begins.
+#[derive(Serialize, Deserialize)]
+struct Meaning<Reading = LiteralReading> {
+    reading: Option<Reading>,
+    domains: Option<Domains>,
+}
+
 impl<'a> Definition<'a> {
-    fn decode(encoded: &'a [u8]) -> Option<(Self, Option<LiteralReading>)> {
+    fn decode(encoded: &'a [u8]) -> Option<(Self, Meaning)> {
+        if let Ok((definition, 0u8, meaning)) = baton_wire::decode(encoded) {
+            return Some((definition, meaning));
+        }
         let alone = baton_wire::decode(encoded).map(|it| (it, None));
-        alone.or_else(|_| baton_wire::decode(encoded).map(|(it, reading)| (it, Some(reading)))).ok()
+        let with_reading = |_| baton_wire::decode(encoded).map(|(it, reading)| (it, Some(reading)));
+        let (definition, reading) = alone.or_else(with_reading).ok()?;
+        Some((definition, Meaning { reading, domains: None }))
     }
 }
 
@@ -139,7 +151,7 @@ impl PreparedStatements {
     pub fn note_sent(&self, name: &[u8], definition: &[u8]) {
         let mut abridged = self.abridged.borrow_mut();
         if self.has_reading(name, |_| true)
-            && matches!(Definition::decode(definition), Some((_, None)))
+            && Definition::decode(definition).is_some_and(|(_, it)| it.reading.is_none())
         {
             abridged.insert(name.into());
         } else {
@@ -202,8 +214,13 @@ impl Kept {
             result_type: prepared.last_plan().map_or(0, |plan| plan.result_type()),
         };
         baton_wire::encode(&definition, &mut encoded);
-        if let Some(plan) = prepared.last_plan().filter(|_| level >= Level::SECOND) {
-            plan.reading.iter().for_each(|reading| baton_wire::encode(reading, &mut encoded));
+        let plan = prepared.last_plan();
+        let reading = plan.as_ref().and_then(|plan| plan.reading.as_deref());
+        if level >= Level::THIRD {
+            let meaning = Meaning { reading, domains: Some(prepared.domains()) };
+            baton_wire::encode(&(0u8, meaning), &mut encoded);
+        } else if let Some(reading) = reading.filter(|_| level >= Level::SECOND) {
+            baton_wire::encode(reading, &mut encoded);
         }
         Some(encoded.into())
     }
@@ -214,13 +231,13 @@ struct Waking {
     source: Arc<Source>,
     types: Vec<Type>,
     result_type: u64,
-    reading: Option<LiteralReading>,
+    meaning: Meaning,
 }
 
 impl Waking {
     fn parse(env: &Environment, name: &[u8], encoded: &[u8]) -> Result<Self> {
         let lost = || sql_error!(SERIALIZATION_FAILURE, "the statement was lost with its node");
-        let (definition, reading) = Definition::decode(encoded).ok_or_else(lost)?;
+        let (definition, meaning) = Definition::decode(encoded).ok_or_else(lost)?;
         let mut source = env.source(definition.sql, &definition.declared)?;
         if definition.is_from_prepare {
             let (name, query) = (String::from_utf8_lossy(name), source.statement.clone());
@@ -232,15 +249,20 @@ impl Waking {
             source,
             types: types.collect::<Result<_>>()?,
             result_type: definition.result_type,
-            reading,
+            meaning,
         })
     }
 
-    /// With another session's plan, which is checked before it is run, as any is.
+    /// With another session's plan, which is checked before it is run, as any is. It must agree in all
+    /// that a plan hands on to the next.
     fn without_planning(&self) -> Option<Prepared> {
+        let Meaning { reading, domains } = &self.meaning;
         Prepared::unchecked(self.source.clone()).filter(|prepared| {
             prepared.last_plan().is_none_or(|plan| {
-                prepared.types == self.types && plan.result_type() == self.result_type
+                prepared.types == self.types
+                    && plan.result_type() == self.result_type
+                    && reading.is_none()
+                    && (self.types.is_empty() || *domains == Some(prepared.domains()))
             })
         })
     }
@@ -268,10 +290,11 @@ impl Runner {
 
     /// Makes the statement with this name fit to use, if it is dormant.
     pub async fn wake(&self, caller: &mut impl Caller, name: &[u8]) -> Outcome {
-        if let Some(Waking { source, types, result_type, reading }) = self.start_waking(name)? {
+        if let Some(Waking { source, types, result_type, meaning }) = self.start_waking(name)? {
             self.start_statement(caller).await?;
-            let planning = Box::pin(plan_again(&self.env, &source, (&types, result_type), None));
-            let plan = match reading {
+            let told = (&types[..], result_type);
+            let planning = Box::pin(plan_again(&self.env, &source, told, meaning.domains));
+            let plan = match meaning.reading {
                 Some(reading) => reading.repeat(&self.env, planning).await?,
                 None => planning.await?,
             };
