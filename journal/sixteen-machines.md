@@ -91,3 +91,7 @@ Their first 15 s, which don't count, had waits of up to 3.0 s after, and 6.0 s b
 - The convoy of the second run did not come again in the six loads of the new program, which is too few to tell.
 
 The new program's books were correct after all its runs. Two terabytes were not run, since the cached target is not near.
+
+## The fourth run
+
+Every run so far had a program with no profile and no link-time optimization, and Baton's processes share their cores with the machines' tunnels. So the question is whether the released program lifts the ceiling far enough over 60,000 to hold that rate through faults, and so whether a run on two terabytes is worth its cost.
