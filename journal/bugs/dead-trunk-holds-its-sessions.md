@@ -4,6 +4,18 @@
 
 **The cause.** The proxy gave such a trunk no new channels, but left its end to the keepalive, which sleeps while a request is unacknowledged. The node closed its own end after 30 s, and the news of that was lost too.
 
-**The fix.** The proxy also closes a trunk that has been ignored for 30 s, and its sessions resume. A shorter time would abort the transactions that outlast a cut today.
+**The fix.** The proxy closes a trunk that has been silent for 3.75 s while its node's beats kept coming, and its sessions resume. The kernel probes an idle trunk every second, and a missed probe is followed by a ping, so that TCP has tried about five times by then.
 
-**The test.** `a_trunk_that_alone_gets_nothing_through_gives_its_sessions_up_in_time`, which fails with the planted `proxy-keeps-a-dead-trunk`.
+Only the node can tell if just its own large packets are lost. It did close such a trunk after 30 s, but its FIN queued behind them, so the clients waited for ever. It now applies the same rule, by its end of the watch, and both ends close with a reset.
+
+The first fix failed `a_trunk_that_alone_gets_nothing_through_keeps_no_client_from_logging_in`: a session whose large request had blocked one trunk now blocked the next every 4 s. So one that has waited 2 s and lost a node that still lives resumes on a connection of its own.
+
+| Option | Why not |
+| --- | --- |
+| Close any trunk that is ignored for a few seconds | That aborts the transactions that outlast a cut. Without beats, a trunk still gets 30 s. |
+| Close one that is ignored while the node is heard now | After a cut the beats come back first, on a new connection, while TCP backs off on the trunk. So they must have come for the last three quarters of the silence. |
+| Ping idle trunks every second | A cut would put those into TCP's back-off too. Keepalives have none. |
+
+**The tests.** `a_trunk_that_alone_gets_nothing_through_gives_its_sessions_up_in_time` and the three after it, with the planted `dead-trunk-is-kept`, `stuck-session-blocks-the-next-trunk` and `cut-passes-for-a-dead-trunk`.
+
+**Cost.** An idle trunk has one probe a second. A session's `tcp_keepalives_` settings still don't reach a trunk, since its sessions may disagree.

@@ -42,7 +42,7 @@ pub use crate::opening::{Arrival, NoSession, Reception, Startup};
 pub use crate::rules::{LoginRules, RulesError};
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
-pub use crate::trunk::{Loans, Pacer, Trunk};
+pub use crate::trunk::{Loans, Pacer, Trunk, is_dead_alone, is_silent_alone};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;

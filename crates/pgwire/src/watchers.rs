@@ -47,6 +47,8 @@ pub struct Watchers {
 #[derive(Default)]
 struct Proxy {
     watches: usize,
+    /// When the newest of them began.
+    watched_since: Instant,
     /// When its last watch failed, while its sessions are being probed for that.
     inquiry: Option<Instant>,
     /// By the numbers under which they hold locks.
@@ -66,6 +68,14 @@ impl Watchers {
             all.remove(&key);
         }
         output
+    }
+
+    /// How long a proxy has acknowledged this node's beats, with no gap of over 2 s.
+    pub fn time_watched(&self, key: PublicKey) -> Duration {
+        self.with(
+            key,
+            |it| if it.watches > 0 { it.watched_since.elapsed() } else { Duration::ZERO },
+        )
     }
 
     /// Counts a session among its proxy's, until the result is dropped.
@@ -88,7 +98,7 @@ impl Watchers {
         stream: Box<dyn Stream>,
     ) {
         socket.set_keepalive(PATIENCE);
-        self.with(key, |proxy| proxy.watches += 1);
+        self.with(key, |it| (it.watches, it.watched_since) = (it.watches + 1, baton_host::now()));
         let (began, has_sessions) = (baton_host::now(), |it: &mut Proxy| !it.sessions.is_empty());
         let goes_on = || began.elapsed() < self.limit || self.with(key, has_sessions);
         let shares = || is_third_level.then(|| engine.shares(self.with(key, has_sessions)));

@@ -26,7 +26,7 @@ use crate::pipe::Pipe;
 use crate::plain;
 use crate::resets::{self, Next};
 use crate::session::{Ending, Event, Session};
-use crate::spares::{self, Opened};
+use crate::spares::{Opened, open_any, was_stuck};
 
 /// How many times a session reads and writes before the worker's others get a turn.
 const ROUNDS_A_TURN: usize = 16;
@@ -85,6 +85,8 @@ struct Search {
     wish: Option<LifeId>,
     /// The session may wait its turn while its client wants nothing.
     may_idle: bool,
+    /// It should have a connection of its own.
+    goes_apart: bool,
 }
 
 /// Why a session's stay on a node, or its search for one, is over.
@@ -154,22 +156,11 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
 
 /// Resumes a session only to end it. It would otherwise be listed and counted for some seconds more.
 async fn sign_off(shared: &Shared, mut session: Session) -> std::io::Result<()> {
-    let (_place, Opened { mut link, proof, .. }) = open_any(shared, None).await;
+    let (_place, Opened { mut link, proof, .. }) = open_any(shared, None, false).await;
     session.resume(&proof, now());
     link.send(session.for_node()).await?;
     loop {
         link.receive().await?;
-    }
-}
-
-async fn open_any(shared: &Shared, wish: Option<LifeId>) -> (Place, Opened) {
-    loop {
-        let place = shared.nodes.place(wish).await;
-        let node = &place.node;
-        match shared.unless_lost(node, spares::take_or_open(shared, node)).await {
-            Ok(opened) => return (place, opened),
-            Err(_) => node.rest(),
-        }
     }
 }
 
@@ -205,8 +196,11 @@ impl Relay<'_> {
                     sleep(ARRIVAL_TIME).await;
                 }
             }
-            match self.depart(departure, seat.take().map(|(place, _)| place)) {
-                Ok(next) => search = next,
+            let place = seat.take().map(|(place, _)| place);
+            let lost = place.as_ref().filter(|_| matches!(departure, Departure::Lost));
+            let lost = lost.map(|it| it.node.clone()).zip(self.session.time_owed(now()));
+            match self.depart(departure, place) {
+                Ok(next) => search = Search { goes_apart: Box::pin(was_stuck(lost)).await, ..next },
                 Err(ending) => return ending,
             }
         }
@@ -223,7 +217,7 @@ impl Relay<'_> {
             Departure::Move(wish) => {
                 counts.moves.add(was_seated.into());
                 self.session.detach()?;
-                Ok(Search { wish, may_idle: false })
+                Ok(Search { wish, ..Search::default() })
             }
             // The proxy has given the session's database up, as after a restore, so no node will take it.
             Departure::Lost
@@ -235,7 +229,7 @@ impl Relay<'_> {
                 counts.losses.add(was_seated.into());
                 place.inspect(|place| place.node.rest());
                 self.session.lose_node()?;
-                Ok(Search { wish: None, may_idle: !self.session.may_have_locks() })
+                Ok(Search { may_idle: !self.session.may_have_locks(), ..Search::default() })
             }
         }
     }
@@ -429,7 +423,7 @@ impl Relay<'_> {
     /// Has the session ask another node to take it. That node may yet refuse.
     async fn find_node(
         &mut self,
-        Search { wish, may_idle }: Search,
+        Search { wish, may_idle, goes_apart }: Search,
     ) -> Result<(Place, Pipe), Departure> {
         let shared = self.shared;
         if let Some(life) = self.session.last_suspect()
@@ -453,7 +447,7 @@ impl Relay<'_> {
             let turn = shared.nodes.until_open().then(|()| sleep(Duration::from_millis(delay)));
             self.while_idle(pin!(turn)).await?;
         }
-        let mut search = pin!(open_any(shared, wish));
+        let mut search = pin!(open_any(shared, wish, goes_apart));
         let found = match self.session.is_tied() {
             true => timeout(TIED_PATIENCE, self.while_idle(&mut search))
                 .await

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromProxy, Hello};
-use baton_host::{planted, rare, timeout};
+use baton_host::{Instant, now, rare, timeout};
 use baton_membership::Congestion;
-use baton_pgwire::{Certificate, Pacer, Trunk};
+use baton_pgwire::{Certificate, Pacer, Trunk, is_dead_alone, is_silent_alone};
 use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -25,7 +25,11 @@ use crate::trust::Trust;
 /// in all, or to one for each node (journal/trunks.md).
 const TRUNKS_A_WORKER: usize = 16;
 /// Its node gives a trunk up after as long. TCP would go on sending for a quarter of an hour.
-const LONGEST_IGNORED_SECONDS: u32 = 30;
+const LONGEST_IGNORED: Duration = Duration::from_secs(30);
+/// A trunk that is silent for this long has missed a keepalive.
+const OVERDUE: Duration = Duration::from_millis(1500);
+/// A longer gap between a node's beats may be a cut.
+const LONGEST_GAP: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Trunks {
@@ -34,6 +38,27 @@ pub struct Trunks {
     members: AtomicUsize,
     /// A bit for each trunk, which is set if a session has been within a transaction since its last ping.
     hurried: Arc<AtomicU64>,
+    beats: Arc<Mutex<Beats>>,
+}
+
+/// The latest run of a node's beats that has had no long gap. They come on a connection of their own.
+#[derive(Default)]
+struct Beats {
+    first: Instant,
+    last: Instant,
+}
+
+impl Beats {
+    fn hear(&mut self, now: Instant) {
+        if now > self.last + LONGEST_GAP {
+            self.first = now;
+        }
+        self.last = now;
+    }
+
+    fn time_heard(&self, now: Instant) -> Duration {
+        if now > self.last + LONGEST_GAP { Duration::ZERO } else { self.last - self.first }
+    }
 }
 
 #[derive(Default)]
@@ -63,6 +88,10 @@ impl Trunks {
         };
         self.members.store(members, Relaxed);
         let _or_known = self.slots.set(workers.map(slots).unwrap_or_default());
+    }
+
+    pub fn hear_beat(&self) {
+        self.beats.lock().hear(now());
     }
 
     /// Those of a worker's slots that take new channels.
@@ -175,20 +204,14 @@ async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::
     baton_continuity::encode(&FromProxy::Claim(claim), &mut bytes);
     link.send(&bytes).await?;
     let Link { socket, stream, input, uses_tls, is_verified, .. } = link;
+    // Otherwise a client could wait for long on a trunk that has nothing to send, and so misses nothing.
+    socket.hasten_keepalive(true);
     let streams = (uses_tls.then_some(stream), input);
     let (trunk, intake) = Trunk::new(socket, streams, shared.loans.clone(), Some(pacer));
     rare!("proxy: a trunk is made");
     let line = Line { trunk: trunk.clone(), is_verified, trust, certificate };
-    // Those who have yet to hear from the node get as long as a new connection would. Sessions stay for
-    // longer, since a cut may heal.
-    trunk.mind(|trunk, ignored_seconds| {
-        if u64::from(ignored_seconds) >= PATIENCE.as_secs() {
-            rare!("proxy: a trunk is ignored");
-            trunk.retire();
-            trunk.close_unanswered();
-        }
-        ignored_seconds < LONGEST_IGNORED_SECONDS || planted!("proxy-keeps-a-dead-trunk")
-    });
+    let beats = node.trunks.beats.clone();
+    trunk.mind(move |trunk, ignored| may_stay(trunk, ignored, &beats));
     baton_host::spawn_on(worker, async move || {
         let unneeded = async {
             trunk.until_unneeded().await;
@@ -197,6 +220,26 @@ async fn dial(shared: &Shared, node: &Node, worker: usize, pacer: Pacer) -> io::
         select(pin!(trunk.run(intake, drop)), pin!(unneeded)).await;
     });
     Ok(line)
+}
+
+/// Those who have yet to hear from the node get as long as a new connection would. Sessions stay for longer,
+/// since a cut may heal, unless the node's beats show that this trunk alone is dead.
+fn may_stay(trunk: &Trunk, ignored: Duration, beats: &Mutex<Beats>) -> bool {
+    // Acknowledgements still come if only large packets are lost.
+    let (silence, heard) = (trunk.silence().max(ignored), beats.lock().time_heard(now()));
+    if !ignored.is_zero() && is_dead_alone(silence, heard) {
+        rare!("proxy: a trunk alone is dead");
+        return false;
+    } else if silence >= OVERDUE && is_silent_alone(silence, heard) {
+        // A few lost keepalives must not decide.
+        trunk.ping();
+    }
+    if ignored >= PATIENCE {
+        rare!("proxy: a trunk is ignored");
+        trunk.retire();
+        trunk.close_unanswered();
+    }
+    ignored < LONGEST_IGNORED
 }
 
 /// Paces a trunk as nodes pace their links, unless it carries transactions that are sent step by step.
@@ -208,4 +251,23 @@ fn pacer(node: &Node, place: usize) -> Pacer {
         let is_hurried = hurried.fetch_and(!bit, Relaxed) & bit != 0;
         if is_hurried { Duration::ZERO } else { congestion.pace() }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_cut_a_trunk_has_time_for_two_more_tries() {
+        let (mut beats, cut_at) = (Beats::default(), Instant::default() + Duration::from_secs(9));
+        beats.hear(cut_at);
+        for tenths in 1..500 {
+            let silence = Duration::from_millis(100) * tenths;
+            if tenths >= 60 {
+                beats.hear(cut_at + silence);
+            }
+            let is_dead = is_dead_alone(silence, beats.time_heard(cut_at + silence));
+            assert_eq!(is_dead, tenths >= 4 * 60, "{silence:?}");
+        }
+    }
 }

@@ -99,6 +99,7 @@ async fn listen(
             }
         }
         if let Some(Witness(node)) = &witness {
+            node.trunks.hear_beat();
             shared.nodes.hear_shares(node, &shares);
         }
     }

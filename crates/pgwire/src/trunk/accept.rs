@@ -7,7 +7,7 @@ use baton_continuity::PublicKey;
 use baton_host::{Keepalive, TcpStream};
 use ring::digest::Digest;
 
-use super::Trunk;
+use super::{Trunk, is_dead_alone};
 use crate::admission::Pass;
 use crate::connection::Connection;
 use crate::login::Login;
@@ -19,9 +19,9 @@ const KEEPALIVE: Keepalive = Keepalive {
     count: 3,
     user_timeout: None,
 };
-/// The keepalive sleeps while a reply is unacknowledged, so a trunk also ends once it is ignored for so many
-/// seconds. A user timeout would end a frozen proxy's too.
-const IGNORED_SECONDS: u32 = 30;
+/// The keepalive sleeps while a reply is unacknowledged, so a trunk also ends once it is ignored for so
+/// long. A user timeout would end a frozen proxy's too.
+const LONGEST_IGNORED: Duration = Duration::from_secs(30);
 
 /// What a trunk's caller has shown once, for all of its channels.
 #[derive(Clone, Copy)]
@@ -47,8 +47,14 @@ pub fn accept(
     socket.set_keepalive(KEEPALIVE);
     let pass = pass.for_trunk(socket, caller);
     let (standing, limit) = (Arc::downgrade(&pass), login.reception.login_timeout());
-    trunk.mind(move |_, ignored| {
-        ignored < IGNORED_SECONDS
+    let node = login.clone();
+    trunk.mind(move |trunk, ignored| {
+        // The proxy can't tell if only this end's packets are lost. Two lost keepalives would be too few to judge by.
+        let is_dead = !ignored.is_zero()
+            && trunk.socket.has_unacknowledged()
+            && is_dead_alone(ignored, node.watchers.time_watched(caller.key));
+        !is_dead
+            && ignored < LONGEST_IGNORED
             && standing.upgrade().is_some_and(|it| it.time_as_stranger() < limit)
     });
     baton_host::spawn_on(pass.worker, async move || {

@@ -41,6 +41,21 @@ const BACKLOG_BYTES: usize = 256 << 10;
 const LONGEST_PACE: Duration = Duration::from_millis(10);
 /// An answer to a ping may take a packet, so there are this many writes between two.
 const WRITES_A_PING: usize = 16;
+const LOOK: Duration = Duration::from_millis(500);
+/// By then TCP has tried about five times, and the sessions can still be elsewhere within 5 s.
+const LONGEST_SILENT_ALONE: Duration = Duration::from_millis(3750);
+
+/// Whether a trunk's `silence` is its own fault, if the watch between the same two processes `has_worked` so long.
+/// After a cut, TCP waits for as long again before it tries. So that must be three quarters of the silence.
+pub fn is_silent_alone(silence: Duration, has_worked: Duration) -> bool {
+    (has_worked >= silence * 3 / 4 || planted!("cut-passes-for-a-dead-trunk"))
+        && !planted!("dead-trunk-is-kept")
+}
+
+/// The same, for long enough to give the trunk up.
+pub fn is_dead_alone(silence: Duration, has_worked: Duration) -> bool {
+    silence >= LONGEST_SILENT_ALONE && is_silent_alone(silence, has_worked)
+}
 
 /// Takes each of a trunk's round trips, and gives the least time between two of its writes.
 pub type Pacer = Box<dyn FnMut(Duration) -> Duration + Send>;
@@ -145,18 +160,25 @@ impl Trunk {
         self.socket.silence().is_ignoring
     }
 
-    /// Calls `look` every second, with the number of looks in a row that have found it [ignored](Self::is_ignored).
-    /// The trunk is closed once that returns false.
-    pub fn mind(self: &Arc<Self>, mut look: impl FnMut(&Self, u32) -> bool + Send + 'static) {
+    /// How long ago that machine last acknowledged anything.
+    pub fn silence(&self) -> Duration {
+        self.socket.silence().lasted
+    }
+
+    /// Calls `look` twice a second, with the time for which it has been found [ignored](Self::is_ignored). That is
+    /// counted in looks, so a pause of this process adds nothing. The trunk is closed once `look` returns false.
+    pub fn mind(self: &Arc<Self>, mut look: impl FnMut(&Self, Duration) -> bool + Send + 'static) {
         let trunk = Arc::downgrade(self);
         // The first worker has timers anyway. Another would pay for this one each time that it sleeps.
         baton_host::spawn_on(0, async move || {
-            let mut ignored = 0;
+            let mut ignored = Duration::ZERO;
             loop {
-                baton_host::sleep(Duration::from_secs(1)).await;
+                baton_host::sleep(LOOK).await;
                 let Some(trunk) = trunk.upgrade() else { return };
-                ignored = if trunk.is_ignored() { ignored + 1 } else { 0 };
+                ignored = if trunk.is_ignored() { ignored + LOOK } else { Duration::ZERO };
                 if !look(&trunk, ignored) {
+                    // An orderly end would queue behind what is not getting through.
+                    trunk.socket.reset_on_close(!ignored.is_zero());
                     return trunk.sender.close();
                 }
             }
@@ -279,7 +301,18 @@ impl Trunk {
         }
         let Some(mut pings) = self.pings.as_ref().map(Mutex::lock) else { return };
         pings.writes_to_go = pings.writes_to_go.saturating_sub(1);
-        if pings.writes_to_go == 0 && !pings.is_unanswered && pings.last.elapsed() >= BEAT {
+        if pings.writes_to_go == 0 {
+            self.ping_if_due(&mut pings);
+        }
+    }
+
+    /// For a proxy. It gives TCP something to send again and again, until the node acknowledges it.
+    pub fn ping(&self) {
+        self.pings.iter().for_each(|pings| self.ping_if_due(&mut pings.lock()));
+    }
+
+    fn ping_if_due(&self, pings: &mut Pings) {
+        if !pings.is_unanswered && pings.last.elapsed() >= BEAT {
             (pings.last, pings.is_unanswered, pings.writes_to_go) = (now(), true, WRITES_A_PING);
             self.send_at_once(&Frame::Ping(self.pace.get()));
         }

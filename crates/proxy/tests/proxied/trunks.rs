@@ -147,17 +147,81 @@ fn a_trunk_that_alone_gets_nothing_through_keeps_no_client_from_logging_in() {
 
 #[test]
 fn a_trunk_that_alone_gets_nothing_through_gives_its_sessions_up_in_time() {
-    tell_against(&["proxy-keeps-a-dead-trunk"], async |stage| {
+    tell_against(&["dead-trunk-is-kept"], async |stage| {
         let mut client = stage.client().await;
         let link = stage.proxy.machine.link_to(stage.node_of(&mut client).await);
         link.hold_large_writes(1);
         client.send(&query("INSERT INTO paid VALUES (1)")).await;
         millis(100).await;
         link.hold_large_writes(usize::MAX);
-        assert_eq!(within(35_000, client.replies()).await, "C Z(I)");
+        assert_eq!(within(4900, client.replies()).await, "C Z(I)");
         baton_simhost::heal_network();
         millis(1000).await;
         assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+#[test]
+fn a_trunk_that_dies_before_a_reply_gives_that_up_in_time_and_its_locks_too() {
+    for is_in_block in [false, true] {
+        tell_against(&["dead-trunk-is-kept"], async move |stage| {
+            let (mut client, mut rival) = (stage.client().await, stage.direct().await);
+            let link = stage.node_of(&mut client).await.link_to(stage.proxy.machine);
+            if is_in_block {
+                client.say("BEGIN; LOCK paid").await;
+            }
+            client.send(&query("INSERT INTO paid SELECT 1 FROM pg_sleep(0.2)")).await;
+            link.hold_writes_that(|bytes| bytes.windows(10).any(|it| it == b"INSERT 0 1"));
+            millis(300).await;
+            link.kill_held_connections();
+            let expected = if is_in_block { ("E(40001) Z(E)", "0") } else { ("C Z(I)", "1") };
+            let both =
+                async { (client.replies().await, rival.value("SELECT count(*) FROM paid").await) };
+            let (replies, count) = within(4900, both).await;
+            assert_eq!((&*replies, &*count), expected);
+        });
+    }
+}
+
+#[test]
+fn a_path_that_drops_large_packets_holds_up_only_the_session_that_has_them() {
+    for is_reply in [false, true] {
+        let bugs = ["dead-trunk-is-kept", "stuck-session-blocks-the-next-trunk"];
+        tell_against(&bugs, async move |stage| {
+            let (mut others, mut large) = (stage.crowd().await, stage.client().await);
+            for link in stage.nodes.iter().map(|it| stage.proxy.machine.link_to(it.machine)) {
+                if is_reply { link.reverse() } else { link }.drop_large_packets(12_000);
+            }
+            let sql = match is_reply {
+                true => "SELECT repeat('x', 14000)".into(),
+                false => format!("SELECT 1 -- {}", "x".repeat(14_000)),
+            };
+            let meanwhile = async {
+                millis(100).await;
+                within(5000, all_say(&mut others, "SELECT 1")).await;
+                millis(3000).await;
+                for _ in 0..10 {
+                    within(200, all_say(&mut others, "SELECT 1")).await;
+                    millis(1000).await;
+                }
+                baton_simhost::heal_network();
+            };
+            let (answer, ()) = futures::join!(large.say(&sql), meanwhile);
+            assert!(answer.ends_with("C Z(I)"), "{answer}");
+        });
+    }
+}
+
+#[test]
+fn a_transaction_outlasts_a_cut_of_every_trunk() {
+    tell_against(&["cut-passes-for-a-dead-trunk"], async |stage| {
+        let mut client = stage.client().await;
+        client.say("BEGIN; INSERT INTO paid VALUES (1)").await;
+        stage.nodes.iter().for_each(|it| stage.proxy.machine.link_to(it.machine).cut_both_ways());
+        client.send(&query("COMMIT")).await;
+        millis(20_000).await;
+        baton_simhost::heal_network();
+        assert_eq!(client.replies().await, "C Z(I)");
     });
 }
 

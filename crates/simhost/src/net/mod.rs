@@ -52,6 +52,8 @@ struct LinkState {
     resent_one_in: u32,
     /// A connection is held from its first write of this many bytes.
     held_from: Option<usize>,
+    /// Its small packets still get through: acknowledgements, and a reset.
+    passes_small: bool,
     /// Or from its first write that passes this test.
     held_if: Option<fn(&[u8]) -> bool>,
 }
@@ -114,9 +116,20 @@ impl Link {
         self.change(|state| state.held_from = Some(bytes));
     }
 
+    /// The same, as on a path whose MTU is too small. The writer's kernel knows that it is stuck.
+    pub fn drop_large_packets(self, bytes: usize) {
+        self.change(|state| (state.held_from, state.passes_small) = (Some(bytes), true));
+    }
+
     /// The same for each connection that writes bytes which pass `test`.
     pub fn hold_writes_that(self, test: fn(&[u8]) -> bool) {
         self.change(|state| state.held_if = Some(test));
+    }
+
+    /// The connections that are singled out by now lose their way back too, and no more are.
+    pub fn kill_held_connections(self) {
+        [self, self.reverse()].iter().for_each(|it| it.hold_writes_that(|_| false));
+        world::with(|world| world.single_out_ways_back(self));
     }
 
     pub fn set_delay(self, delay: Delay) {

@@ -200,6 +200,13 @@ impl World {
         incoming.truncate(self.rng.u32(..=incoming.len() as u32) as usize);
     }
 
+    /// When the large packet was due that `id` can't get through.
+    fn stuck_since(&mut self, id: EndId) -> Option<Instant> {
+        let is_stuck = self.network.link(self.link_into(id.other())).passes_small
+            && self.end(id.other()).singled_out;
+        self.end(id.other()).incoming.front().filter(|_| is_stuck).map(|it| it.0)
+    }
+
     fn close(&mut self, id: EndId) {
         let end = self.end(id);
         let (machine, resets) = (end.machine, end.arrived > 0 || end.resets_on_close);
@@ -210,6 +217,10 @@ impl World {
         }
         if !self.machines[machine.0].powered {
             self.lose_unsent(id);
+        } else if resets && self.stuck_since(id).is_some() {
+            self.end(id.other()).incoming.clear();
+            self.end(id.other()).singled_out = false;
+            self.send(id, Segment::Reset);
         } else if resets {
             self.lose_unsent(id);
             self.send(id, Segment::Reset);
@@ -263,6 +274,14 @@ impl World {
             let is_held = self.end(id).state == State::Open && self.end(id).blocked;
             if is_held && self.link_into(id) == link {
                 self.reset_connection(id);
+            }
+        }
+    }
+
+    pub(super) fn single_out_ways_back(&mut self, link: Link) {
+        for id in (0..self.network.ends.len()).map(EndId) {
+            if self.end(id).singled_out && self.link_into(id) == link {
+                self.end(id.other()).singled_out = true;
             }
         }
     }
@@ -395,10 +414,16 @@ impl Stream for Socket {
 
     fn silence(&self) -> Silence {
         world::with(|world| {
-            let (now, end) = (world.now, world.end(self.0));
-            let is_ignoring = end.asked.is_some_and(|at| now - at >= PROBE_INTERVAL);
+            let (now, stuck_since, end) = (world.now, world.stuck_since(self.0), world.end(self.0));
+            let is_ignoring =
+                stuck_since.or(end.asked).is_some_and(|at| now >= at + PROBE_INTERVAL);
             Silence { lasted: now - end.heard, is_ignoring }
         })
+    }
+
+    /// Only a stuck packet counts.
+    fn has_unacknowledged(&self) -> bool {
+        world::with(|world| world.stuck_since(self.0).is_some())
     }
 
     fn reset_on_close(&self, resets: bool) {
