@@ -12,9 +12,9 @@
 - What is truly zero is zero: vacuums, dead rows, local blocks.
 - The rest is marked `=?` in `tables.txt`, and the binder refuses its name with `0A000`, also through a subquery or an alias. `*` still works, and so does a view that an earlier release stored.
 
-Zero for the counts of blocks would have kept dashboards running, but it reads as "nothing was read". Counting them costs a look-up for each latch.
+The counts of blocks, log and analyses that 0.8.0 gave as null are still null, as are settings' categories and long descriptions. They were refused at first, which broke monitors that had worked. Zero would read as "nothing was read", and counting blocks costs a look-up for each latch.
 `pg_dump` names `oprcode`, `castfunc`, `laninline` and `relfrozenxid`, so those stay zero, which in PostgreSQL too means that there is none.
 
 **Test.** sql `true_catalogs`.
 
-**Cost.** A query that names such a column used to get null.
+**Cost.** A query that names a marked column used to get a default.

@@ -111,11 +111,11 @@ fn a_column_that_is_never_filled_cannot_be_named() {
         session.run(SCHEMA).await;
         for sql in [
             "SELECT ev_action FROM pg_rewrite",
-            "SELECT 1 FROM pg_statio_user_tables s WHERE s.heap_blks_read > 0",
-            "SELECT hits FROM pg_statio_user_indexes i(a, b, c, d, e, f, hits)",
-            "SELECT shared_blks_hit FROM (SELECT * FROM pg_stat_statements) s",
-            "WITH t AS (TABLE pg_stat_user_tables) SELECT max(n_mod_since_analyze) FROM t",
-            "CREATE VIEW help AS SELECT extra_desc FROM pg_settings",
+            "SELECT 1 FROM pg_stat_database s WHERE s.blks_read > 0",
+            "SELECT hits FROM pg_stat_database d(a, b, c, d, e, f, hits)",
+            "SELECT blks_hit FROM (SELECT * FROM pg_stat_database) s",
+            "WITH t AS (TABLE pg_stat_database) SELECT max(temp_files) FROM t",
+            "CREATE VIEW help AS SELECT oprcom FROM pg_operator",
         ] {
             assert!(session.ask(sql).await.starts_with("ERROR:  0A000"), "{sql}");
         }
@@ -123,5 +123,22 @@ fn a_column_that_is_never_filled_cannot_be_named() {
             session.ask("SELECT count(*) FROM (SELECT * FROM pg_rewrite) r").await,
             "1, SELECT 1"
         );
+    });
+}
+
+#[test]
+fn the_figures_that_earlier_releases_gave_as_null_can_still_be_named() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        for (columns, table) in [
+            ("heap_blks_read, idx_blks_hit", "pg_statio_user_tables"),
+            ("idx_blks_read", "pg_statio_all_indexes"),
+            ("shared_blks_hit, temp_blks_written, wal_bytes", "pg_stat_statements"),
+            ("n_mod_since_analyze, autoanalyze_count", "pg_stat_user_tables"),
+            ("category, extra_desc", "pg_settings"),
+        ] {
+            let sql = format!("SELECT bool_and(ROW({columns}) IS NULL) FROM {table}");
+            assert_eq!(session.ask(&sql).await, "t, SELECT 1", "{sql}");
+        }
     });
 }
