@@ -638,3 +638,9 @@ When the outline of a schema grew, the tests of swapped tables and of swapped la
 ## Slots in doubt
 
 A slot now [waits for the operator](bugs/consumer-keeps-a-lost-commit.md) after two mirrors have gone on without the third. Both earlier stories of that now resume their slots, and then require the same rows and the same loss. The simulator's consumers used to fail the run at any `55000`. They now resume a slot that is in doubt, once for each skip of lives, and fail at any other.
+
+## What 0.8.0 did not refuse
+
+`after_a_cold_start_a_place_is_kept_for_a_moment_and_then_has_only_one_taker` required `53300` of a log-in and `55006` of a drop right after a cold start. [Both now wait](bugs/limits-forget-an-absent-session.md), so two tests replace it. They require those errors if the session comes back within the wait, and success and the session's end if it doesn't.
+
+`a_column_that_is_never_filled_cannot_be_named` tries the same five forms on other columns, since those that it named [are null again](bugs/catalogs-say-what-is-not-so.md).

@@ -24,7 +24,7 @@ The new messages changed the luck of `the_sessions_of_a_stopped_proxy_are_not_li
 
 **Test:** `crates/proxy/tests/proxied/pids.rs`, with the planted bugs `moved-session-gets-a-new-pid`, `roll-is-not-read` and `overdue-session-may-come-back`.
 
-**Cost:** A proxied log-in and its end each wait for one flush of the log, and any log-in reads one leaf. A session that lapses leaves a key of 13 bytes. A session that logs in on a full disk has no entry until it moves.
+**Cost:** A proxied log-in and its end each wait for one flush of the log, and any log-in reads one leaf. A session that lapses leaves a key of 13 bytes. A session that logs in on a full disk has no entry until there is room (`full-disk-leaves-a-session-off-the-roll`).
 
 **Two more ways,** which a test found around `baton finalize`:
 

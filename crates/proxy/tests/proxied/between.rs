@@ -275,18 +275,43 @@ fn one_that_is_overdue_gives_them_up_for_good() {
     }
 }
 
+/// Says whether a newcomer has got the place, or the database was dropped, by the time that the proxy `thaws`.
+async fn is_taken_after_a_cold_start(stage: &Stage, is_dropped: bool, thaws: u64) -> bool {
+    let (mut client, _) = stage.frozen_tenant().await;
+    stage.lose_all_nodes().await;
+    let take = async {
+        if !is_dropped {
+            return stage.admits_a_tenant().await;
+        }
+        let answer = stage.direct().await.say("DROP DATABASE shop").await;
+        assert!(["C Z(I)", "E(55006) Z(I)"].contains(&&*answer), "{answer}");
+        answer == "C Z(I)"
+    };
+    let resume = async {
+        millis(thaws).await;
+        stage.proxy.machine.resume();
+        client.say("SELECT 1").await
+    };
+    let (is_taken, answer) = futures::join!(take, resume);
+    assert_eq!(answer, if is_taken { "E(57P01) closed" } else { "T D(1) C Z(I)" });
+    is_taken
+}
+
 #[test]
-fn after_a_cold_start_a_place_is_kept_for_a_moment_and_then_has_only_one_taker() {
-    for is_wanted_later in [false, true] {
-        tell_against(&["limit-forgets-an-absent-session"], async move |stage| {
-            let (mut client, _) = stage.frozen_tenant().await;
-            stage.lose_all_nodes().await;
-            assert!(!stage.admits_a_tenant().await);
-            assert_eq!(stage.direct().await.say("DROP DATABASE shop").await, "E(55006) Z(I)");
-            assert!(!is_wanted_later || stage.admits_a_tenant().await);
-            stage.proxy.machine.resume();
-            let answer = if is_wanted_later { "E(57P01) closed" } else { "T D(1) C Z(I)" };
-            assert_eq!(client.say("SELECT 1").await, answer);
+fn after_a_cold_start_a_place_and_a_database_are_kept_for_a_moment() {
+    tell_against(&["limit-forgets-an-absent-session"], async |stage| {
+        assert!(!is_taken_after_a_cold_start(stage, false, 300).await);
+    });
+    tell(async |stage| assert!(!is_taken_after_a_cold_start(stage, true, 300).await));
+}
+
+#[test]
+fn whoever_wants_them_meanwhile_waits_and_is_then_their_only_taker() {
+    for (is_dropped, bug) in
+        [(false, "limit-refuses-after-a-cold-start"), (true, "drop-refuses-after-a-cold-start")]
+    {
+        tell_against(&[bug], async move |stage| {
+            assert!(is_taken_after_a_cold_start(stage, is_dropped, 6000).await);
         });
     }
 }

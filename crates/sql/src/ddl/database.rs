@@ -230,7 +230,7 @@ async fn require_unused(env: &Env, what: &str, database: &Database, users: Users
             && users == Users::Resumable
             && !baton_host::planted!("drop-forgets-an-absent-session")
         {
-            count = env.sessions_anywhere(Which::Database(database.oid)).await?.len();
+            count = env.users_of(database.oid).await?;
         }
         unused_since = (count == 0).then(|| unused_since.unwrap_or_else(baton_host::now));
         match count {

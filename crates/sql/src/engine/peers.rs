@@ -142,6 +142,7 @@ pub(crate) struct Peers {
     pub(super) roster: Roster,
     /// Set once storage is known to say that somebody has listed the sessions.
     pub(super) noted_listing: tokio::sync::OnceCell<()>,
+    pub(super) lacks_entries: tokio::sync::Notify,
     pub(super) cache: Cache,
     pub(super) database: Database,
     pub(super) sessions: Arc<Registry>,
@@ -178,6 +179,7 @@ impl Peers {
             placement: Placement::default(),
             roster: Roster::default(),
             noted_listing: Default::default(),
+            lacks_entries: Default::default(),
             cache,
             database: database.clone(),
             sessions,
@@ -238,6 +240,7 @@ impl Peers {
 
     /// Notes the time of each death for [`Self::has_recent_death`], and keeps the roster.
     pub(super) async fn follow_views(self: Arc<Self>) {
+        self.life.spawn(self.clone().enrol_latecomers());
         let (mut seen, mut had_roll) = (None, self.has_roll());
         while let Ok(view) = self.life.wait_for_view(|view| Some(view.number) != seen).await {
             seen = Some(view.number);

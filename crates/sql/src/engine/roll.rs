@@ -152,12 +152,21 @@ impl Peers {
         }
     }
 
-    /// Call this before the session's proxy is given its ticket. On a full disk it goes on without an entry.
+    /// Call this before the session's proxy is given its ticket. On a full disk it has no entry until there is room.
     pub async fn enrol(self: &Arc<Self>, session: &Arc<Handle>) {
-        if self.has_roll() && !self.database.lacks_room() {
-            let session = session.clone();
-            self.soon(async move |peers| peers.store_entry(&session, true).await).await;
+        if !self.has_roll() {
+            return;
+        } else if self.database.lacks_room() {
+            return self.lacks_entries.notify_one();
         }
+        let session = session.clone();
+        self.soon(async move |peers| {
+            peers
+                .store_entry(&session, true)
+                .await
+                .inspect_err(|_| peers.lacks_entries.notify_one())
+        })
+        .await;
     }
 
     async fn store_entry(&self, session: &Handle, may_add: bool) -> Result<()> {
@@ -236,10 +245,22 @@ impl Peers {
         Ok(false)
     }
 
-    /// Enrols the sessions that began before the cluster had a roll.
+    /// Tries again for the sessions whose entries could not be stored.
+    pub(super) async fn enrol_latecomers(self: Arc<Self>) {
+        while !planted!("full-disk-leaves-a-session-off-the-roll") {
+            self.lacks_entries.notified().await;
+            sleep(PATIENCE).await;
+            while self.database.lacks_room() {
+                sleep(PATIENCE).await;
+            }
+            self.clone().enrol_all().await;
+        }
+    }
+
+    /// Enrols the sessions that have no entry, such as those that began before the cluster had a roll.
     pub(super) async fn enrol_all(self: Arc<Self>) {
         let mut sessions = self.sessions.all();
-        sessions.retain(|it| it.is_resumable() && !it.is_arriving());
+        sessions.retain(|it| it.is_resumable() && !it.is_arriving() && !it.enrolment.is_stored());
         futures::future::join_all(sessions.iter().map(|it| self.enrol(it))).await;
     }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 use baton_catalog::{OrSqlError, Predefined, to_sql_error};
 use baton_host::{planted, rare};
 use baton_model::{Evicted, HashMap, HashSet};
-use baton_values::{Result, sql_error};
+use baton_values::{Oid, Result, sql_error};
 
 use super::Environment;
 use crate::engine::{Activity, Answer, MOVING_TIME, Presence, Question, Which};
 
-/// How often a cancel looks for a session that is between two nodes.
-const CANCEL_AGAIN: Duration = Duration::from_millis(20);
+/// How often a cancel or a log-in looks for a session that is between two nodes.
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 /// Makes one row of each session's rows. A forwarded transaction's ID, snapshot and locks are its guest's.
 fn merge(mut rows: Vec<Activity>) -> Vec<Activity> {
@@ -72,36 +72,68 @@ impl Environment {
     /// Whether more than `limit` of these sessions could go on, this one included.
     ///
     /// One that is overdue gives up its place. So does one from before a restart of all nodes, once its proxy
-    /// has had the time to resume it. That proxy has mostly died too, and its clients must be able to return.
+    /// has had the time to resume it. That proxy has mostly died too, and its clients must be able to return,
+    /// so this waits that long.
     pub async fn exceeds_limit(&self, which: Which, limit: usize) -> Result<bool> {
+        loop {
+            if let Some(is_exceeded) = self.try_limit(which, limit).await? {
+                return Ok(is_exceeded);
+            }
+            while self.service.peers.has_recent_death() {
+                self.connection.interruptible(baton_host::sleep(LOOK_AGAIN)).await.or_sql()?;
+            }
+        }
+    }
+
+    /// `None` if it is too soon to say.
+    async fn try_limit(&self, which: Which, limit: usize) -> Result<Option<bool>> {
         let (peers, mut missing) = (&self.service.peers, self.enrolled(which).await?);
         let mut nearby = self.sessions(which).await?;
         nearby.extend(self.of_peers(peers.absent(which)).await?);
         let nearby = merge(nearby);
-        let Some(room) = limit.checked_sub(nearby.len()) else { return Ok(true) };
+        let Some(room) = limit.checked_sub(nearby.len()) else { return Ok(Some(true)) };
         let origins = |rows: &[Activity]| HashSet::from_iter(rows.iter().map(|it| it.origin));
         let counted = origins(&nearby);
         missing.retain(|it| !counted.contains(&it.origin));
         if missing.len() <= room || planted!("limit-forgets-an-absent-session") {
-            return Ok(false);
+            return Ok(Some(false));
         }
         // Some may have ended meanwhile.
         let remaining = origins(&self.enrolled(which).await?);
         missing.retain(|it| remaining.contains(&it.origin));
         let (surplus, has_had_time) =
             (missing.len().saturating_sub(room), !peers.has_recent_death());
-        Ok(Box::pin(self.without_the_lapsed(missing, surplus, has_had_time)).await?.len() > room)
+        let left = Box::pin(self.without_the_lapsed(missing, surplus, has_had_time)).await?;
+        if left.len() <= room || has_had_time || planted!("limit-refuses-after-a-cold-start") {
+            return Ok(Some(left.len() > room));
+        }
+        let overdue = self.of_peers(peers.overdue(left.iter().map(|it| it.origin).collect()));
+        let heard_of = overdue.await?.into_iter().flatten().count();
+        Ok((heard_of > room).then_some(true))
+    }
+
+    /// How many sessions could go on in a database that is to be dropped. They give it up as they do a place.
+    pub async fn users_of(&self, database: Oid) -> Result<usize> {
+        let has_had_time =
+            !self.service.peers.has_recent_death() && !planted!("drop-refuses-after-a-cold-start");
+        Ok(self.survey(Which::Database(database), has_had_time).await?.len())
     }
 
     /// One row for each session. One that has logged in by now and is left out never goes on.
     pub async fn sessions_anywhere(&self, which: Which) -> Result<Vec<Activity>> {
+        self.survey(which, false).await
+    }
+
+    async fn survey(&self, which: Which, ends_the_unheard_of: bool) -> Result<Vec<Activity>> {
         // In this order, since a session is on a node before it is on the roll.
         let mut enrolled = self.enrolled(which).await?;
         let mut rows = self.sessions(which).await?;
         let present = HashSet::from_iter(rows.iter().map(|it| it.origin));
         let missing = Vec::from_iter(enrolled.extract_if(.., |it| !present.contains(&it.origin)));
         rows.extend(enrolled);
-        rows.extend(Box::pin(self.without_the_lapsed(missing, usize::MAX, false)).await?);
+        rows.extend(
+            Box::pin(self.without_the_lapsed(missing, usize::MAX, ends_the_unheard_of)).await?,
+        );
         // These matter only if they have no entry.
         rows.extend(self.of_peers(self.service.peers.absent(which)).await?);
         Ok(merge(rows))
@@ -190,7 +222,7 @@ impl Environment {
             if since.elapsed() > MOVING_TIME || self.enrolled(Which::Pid(pid)).await?.is_empty() {
                 return Ok(false);
             }
-            self.connection.interruptible(baton_host::sleep(CANCEL_AGAIN)).await.or_sql()?;
+            self.connection.interruptible(baton_host::sleep(LOOK_AGAIN)).await.or_sql()?;
         }
         Ok(true)
     }
