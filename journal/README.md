@@ -197,7 +197,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
-- [A dead trunk held its sessions](bugs/dead-trunk-holds-its-sessions.md)
 - [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)
 - [Hot blocks of a dead log that did not fit each cost a reading of it](bugs/unfitting-log-of-updates-stalls.md)
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
@@ -217,11 +216,13 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A dropped table can leave a block behind](bugs/dropped-table-leaves-a-lock-block.md)
 - [Some proxied sessions end with their node](bugs/some-sessions-end-with-their-node.md)
 - [An idle session that is on no node for 65 s loses its temporary objects](bugs/absent-session-loses-its-temporaries.md)
+- [A monitor ends an idle session that has long been on no node](bugs/monitor-ends-an-absent-session.md)
 - [A stop closes behind a commit's reply that its client has yet to read](bugs/stop-closes-behind-an-unread-reply.md)
 - [A rerun takes a pipeline's whole time off each statement's timeout](bugs/rerun-charges-each-statement-for-all.md)
 - [After a decline, an update missed a row that its transaction had just read](bugs/second-run-misses-a-row-it-saw.md)
 - [A pipeline's additions were made again after a later commit, yet it missed a new row](bugs/rerun-tail-follows-a-later-commit.md)
 - [A crowd that adds twice to one row waits for room that only it can make](bugs/second-additions-wait-for-room.md)
+- [A change of type is refused under a value that is read as two types](bugs/retype-refuses-a-value-of-two-types.md)
 - [A view's column is computed for rows that the query keeps from it](bugs/guarded-column-of-a-view-fails.md)
 - [A client never hears of HAProxy's lost reset](bugs/proxys-lost-reset-strands-its-clients.md)
 - [HAProxy cuts off a slow reader](bugs/haproxy-cuts-a-slow-reader.md)

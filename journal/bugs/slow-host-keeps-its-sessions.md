@@ -10,4 +10,4 @@
 
 **Fix:** Open.
 
-**Test:** None.
+**Test:** The story `placement::sessions_leave_a_slow_host_too`, which is expected to fail.

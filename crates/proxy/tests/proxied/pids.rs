@@ -99,6 +99,37 @@ fn it_is_listed_when_every_node_has_restarted() {
 }
 
 #[test]
+fn one_that_logged_in_on_a_full_disk_gets_its_entry_once_there_is_room() {
+    tell_against(&["full-disk-leaves-a-session-off-the-roll"], async |stage| {
+        const LOAD: &str = "INSERT INTO big SELECT repeat('x', 1000) FROM generate_series(1, 200)";
+        stage.cluster.storage.kill();
+        let long_journal = |tiny| baton_storage::ServerConfig { segment_size: 4 << 20, ..tiny };
+        baton_testbed::Cluster::on(stage.cluster.storage, 8192, Default::default(), long_journal);
+        millis(3000).await;
+        let (mut operator, disk) = (stage.direct_to(0).await, stage.cluster.storage.disk());
+        operator.say("CREATE TABLE big (pad text)").await;
+        disk.set_room(Some(64 << 20));
+        operator.say("CHECKPOINT").await;
+        while operator.say(LOAD).await != "E(53100) Z(I)" {}
+        let mut workers = Vec::new();
+        for _ in 0..3 {
+            workers.push(stage.worker().await);
+        }
+        disk.set_room(None);
+        millis(20_000).await;
+        stage.proxy.machine.pause();
+        stage.lose_all_nodes().await;
+        for (_, pid) in &workers {
+            assert_eq!(stage.direct().await.names_of(pid).await, "worker");
+        }
+        stage.proxy.machine.resume();
+        for (client, pid) in &mut workers {
+            assert_eq!(client.value(PID).await, *pid);
+        }
+    });
+}
+
+#[test]
 fn one_that_is_overdue_goes_on_only_if_no_listing_has_left_it_out() {
     tell_against(&["overdue-session-may-come-back"], async |stage| {
         for (seconds, is_looked_for) in [(50, true), (70, false), (70, true)] {
@@ -117,6 +148,21 @@ fn one_that_is_overdue_goes_on_only_if_no_listing_has_left_it_out() {
             assert_eq!(client.say(PID).await, if lapses { "E(57P01) closed" } else { &goes_on });
             stage.restart_the_dead().await;
         }
+    });
+}
+
+#[baton_bugs::open_bug("monitor-ends-an-absent-session", "the idle session was ended")]
+#[test]
+fn an_idle_session_outlasts_a_long_outage_beside_a_monitor() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        stage.proxy.machine.pause();
+        node.kill();
+        millis(70_000).await;
+        stage.direct().await.value("SELECT count(*) FROM pg_stat_activity").await;
+        stage.proxy.machine.resume();
+        assert_ne!(client.say("SELECT 1").await, "E(57P01) closed", "the idle session was ended");
     });
 }
 

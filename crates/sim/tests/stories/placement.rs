@@ -12,18 +12,28 @@ use crate::stage::*;
 
 /// Fewer would mostly gather their sessions on one, and then no other counts as slow.
 const NODES: usize = 7;
-const PROXY: usize = NODES;
 
 #[test]
 fn the_promises_hold_while_sessions_leave_a_slow_node() {
-    for seed in 0..6 {
+    slow_each_down(NODES, 0..6);
+}
+
+#[baton_bugs::open_bug("slow-host-keeps-its-sessions", "still waiting after 15s")]
+#[test]
+fn sessions_leave_a_slow_host_too() {
+    slow_each_down(3, 0..3);
+}
+
+/// Each seed is also the node that is slowed.
+fn slow_each_down(nodes: usize, seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         let scenario =
-            Scenario { proxies: 1, clients: 12, ..Scenario::story(Stack::Sql, NODES, seed) };
+            Scenario { proxies: 1, clients: 12, ..Scenario::story(Stack::Sql, nodes, seed) };
         tell_once(scenario, async move |stage| {
             let (slow, is_over) = (seed as usize, Cell::new(false));
             let on_the_slow_node = Cell::new(0);
             let read = async || {
-                let mut session = sql::connect(stage, Some(PROXY)).await;
+                let mut session = sql::connect(stage, Some(nodes)).await;
                 session.patience = Duration::from_secs(5);
                 let query = Query::new("SELECT baton_node_id(), count(*) FROM kept");
                 let mut was_there = false;
@@ -50,7 +60,7 @@ fn the_promises_hold_while_sessions_leave_a_slow_node() {
             let create = Query::new("CREATE TABLE kept ()");
             sql::connect(stage, Some(0)).await.query(&create, &[]).await.unwrap();
             let story = async {
-                futures::join!(join_all((0..3 * NODES).map(|_| read())), within(15_000, slow_down));
+                futures::join!(join_all((0..3 * nodes).map(|_| read())), within(15_000, slow_down));
             };
             beside_clients(stage, Duration::from_millis(20), story).await;
             let commits =

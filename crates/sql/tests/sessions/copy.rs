@@ -111,6 +111,16 @@ fn no_line_of_csv_hides_those_after_it() {
     });
 }
 
+#[baton_bugs::open_bug("end-marker-cuts-a-csv-load", "the last line was dropped")]
+#[test]
+fn psql_18_can_load_a_last_line_that_looks_like_an_end_marker() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (v text); SET application_name = psql").await;
+        let answer = load(session, "CSV", b"a\n\\.\n", 100).await;
+        assert!(answer != "COPY 1", "the last line was dropped");
+    });
+}
+
 #[test]
 fn an_end_marker_needs_its_line_end() {
     with_session(async |session| {

@@ -224,6 +224,17 @@ fn a_second_run_that_has_seen_the_new_row_does_not_miss_it() {
 
 #[test]
 fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
+    lose_a_row_and_be_handed_back();
+}
+
+#[baton_bugs::open_bug("second-run-misses-a-row-it-saw", "ERROR:  40001")]
+#[test]
+fn nor_does_that_run_fail() {
+    let answer = lose_a_row_and_be_handed_back();
+    assert!(!answer.contains("ERROR"), "{answer}");
+}
+
+fn lose_a_row_and_be_handed_back() -> String {
     baton_simhost::run(1, async {
         let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
         let mut third = home_node.connect().await;
@@ -246,10 +257,11 @@ fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
             .await;
         home.run("COMMIT").await;
         third.answer().await;
-        origin.answer().await;
+        let answer = origin.answer().await;
         let outcome = home.ask("SELECT n, paid FROM tally, invoice").await;
         assert_ne!(outcome, "100|1, SELECT 1", "it missed the new row");
-    });
+        answer
+    })
 }
 
 #[test]
@@ -262,7 +274,14 @@ fn a_tail_that_has_lost_its_row_and_misses_another_follows_no_reader_of_the_new_
     lose_a_row_in_a_tail(&["UPDATE tally SET n = n + 1 WHERE id = 9"]);
 }
 
-fn lose_a_row_in_a_tail(later: &'static [&'static str]) {
+#[baton_bugs::open_bug("rerun-tail-follows-a-later-commit", "ERROR:  40001")]
+#[test]
+fn nor_does_that_tail_fail() {
+    let answer = lose_a_row_in_a_tail(&["UPDATE tally SET n = n + 1 WHERE id = 9"]);
+    assert!(!answer.contains("ERROR"), "{answer}");
+}
+
+fn lose_a_row_in_a_tail(later: &'static [&'static str]) -> String {
     baton_simhost::run(1, async move {
         let stage = Stage::new().await;
         let node = &stage.origin_node;
@@ -302,10 +321,11 @@ fn lose_a_row_in_a_tail(later: &'static [&'static str]) {
         holder.run("COMMIT").await;
         sleep(Duration::from_millis(200)).await;
         late_gate.run("COMMIT").await;
-        futures::join!(reader.answer(), adder.answer(), payer.answer());
+        let (.., answer) = futures::join!(reader.answer(), adder.answer(), payer.answer());
         let outcome = holder.ask("SELECT n, paid FROM tally, invoice WHERE tally.id = 1").await;
         assert_ne!(outcome, "101|1, SELECT 1", "it missed the new row");
-    });
+        answer
+    })
 }
 
 /// Both add to one row first, so the payer must find both of the opener's rows or neither.

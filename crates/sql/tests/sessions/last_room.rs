@@ -166,6 +166,17 @@ fn a_delete_that_is_too_large_leaves_room_to_truncate_and_to_delete_less() {
     });
 }
 
+#[baton_bugs::open_bug("last-room-goes-by-tree", "the delete has no room")]
+#[test]
+fn a_delete_of_any_size_finds_room() {
+    tell(&[], async |cluster, _, session| {
+        session.run(NARROW).await;
+        session.run("INSERT INTO narrow SELECT generate_series(1, 600000)").await;
+        fill(cluster, session).await;
+        assert_ne!(session.ask("DELETE FROM narrow").await, REFUSED, "the delete has no room");
+    });
+}
+
 #[test]
 fn a_disk_can_be_filled_and_freed_again_and_again_at_no_cost_to_the_ballast() {
     tell(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_simhost::Machine;
 
-use crate::harness::{Cluster, Connection, Node};
+use crate::harness::{Cluster, Connection, Node, with_session};
 
 /// Replacing the function stands in for a release that computes it differently.
 #[test]
@@ -397,5 +397,16 @@ fn a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_
         end_roll(&cluster, old).await;
         let answer = new.connect().await.ask("INSERT INTO t VALUES ('x ', 'x')").await;
         assert_ne!(answer, "INSERT 0 1", "it counts trailing spaces");
+    });
+}
+
+#[baton_bugs::open_bug("retype-refuses-a-value-of-two-types", "ERROR:  0A000")]
+#[test]
+fn a_type_can_change_under_a_between_that_reads_it_as_two() {
+    with_session(async |session| {
+        session
+            .run("CREATE TABLE t (v varchar, c char(6), x text, CHECK (v BETWEEN c AND x))")
+            .await;
+        assert_eq!(session.ask("ALTER TABLE t ALTER v TYPE text").await, "ALTER TABLE");
     });
 }

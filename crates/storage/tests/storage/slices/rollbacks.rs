@@ -200,6 +200,18 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
     }
 }
 
+#[baton_bugs::open_bug("forgotten-block-server-condemns-the-root", "the root has stopped")]
+#[test]
+fn one_that_missed_the_return_to_a_running_databases_snapshot_does_not_stop_the_root() {
+    let (leave, come_back) = ABSENCES[0];
+    baton_simhost::run(0, async move {
+        let stage = go_on_without_the_last(1, false, leave).await;
+        come_back(&stage);
+        pause(5000).await;
+        assert!(stage.roots[0].stopped_by().is_none(), "the root has stopped");
+    });
+}
+
 /// The two servers that were put back are just like two that had heard nothing of the later commits.
 #[test]
 fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
