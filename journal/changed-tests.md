@@ -644,3 +644,5 @@ A slot now [waits for the operator](bugs/consumer-keeps-a-lost-commit.md) after 
 `after_a_cold_start_a_place_is_kept_for_a_moment_and_then_has_only_one_taker` required `53300` of a log-in and `55006` of a drop right after a cold start. [Both now wait](bugs/limits-forget-an-absent-session.md), so two tests replace it. They require those errors if the session comes back within the wait, and success and the session's end if it doesn't.
 
 `a_column_that_is_never_filled_cannot_be_named` tries the same five forms on other columns, since those that it named [are null again](bugs/catalogs-say-what-is-not-so.md).
+
+A second reader found both as strict as before: a place or a database still has exactly one taker, and each form is still refused. *Read.*

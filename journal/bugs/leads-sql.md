@@ -29,6 +29,7 @@ Ruled out, since Baton's answer is what the statement means:
 - **`RANGE '1 month' PRECEDING` at the ends of months.** Baton's frame holds just the rows within the month. PostgreSQL's never moves back,
   and so leaves some out.
 - **An update that waits across `RENAME VALUE`** stores the old label for `s::text`. So does PostgreSQL, in a session that has read that label before.
+- **A cast to a renamed domain,** in a prepared statement, takes the new domain of that name. PostgreSQL keeps the old one.
 - **`to_number` under `FM9,999.9S`.** PostgreSQL drops the decimals and the sign of `1,234.5-`.
 - **`CREATE TABLE AS` and views don't keep a column's `COLLATE`**, and an index on an expression is shown without `COLLATE "default"`. No answer can differ: the four collations
   that are accepted all compare bytes, any other gets `0A000`, and the binder discards the name. Only the catalogs show it, as `docs/catalog.md` says.

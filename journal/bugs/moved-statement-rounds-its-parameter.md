@@ -12,4 +12,4 @@
 
 **Test:** the proxy's three `domains::` stories. Each failed without the fix.
 
-**Cost:** Five bytes or so for each statement that the proxy keeps. Before `baton finalize`, a moved session's first call of a statement isn't forwarded.
+**Cost:** Five bytes or so for each statement that the proxy keeps. Before `baton finalize`, a moved session's first call of a statement isn't forwarded. Between releases the digests differ, so a statement with a domain parameter isn't forwarded there either, and its lost reply becomes a reset.
