@@ -61,6 +61,20 @@ These runs had four cores, which builds were using too, and 160,000 or 240,000 p
 | By a list of nodes | 36,800, 32,800, 28,400 | 59,100, 30,600, 32,100 |
 | PostgreSQL's subscriber, in the same runs | 24,400, 21,300, 20,900 | 26,600, 24,100, 20,800 |
 
+### Where a payment's time goes
+
+This is each process's processor time, since the follower can't run in the simulator, where instructions are counted. It is from three runs of `HISTORY=500000 PAYMENTS=240000 scripts/time-follow nodes:8` at fe6e0b84, with one worker for each node, on two cores of a busy machine.
+
+| Process | µs for each payment |
+| --- | --- |
+| PostgreSQL's sender, for the follower | 13.5, 13.0, 13.0 |
+| The follower | 4.2, 3.8, 4.5 |
+| The node that applies | 30.1, 28.3, 33.2 |
+| Storage | 4.1, 3.1, 4.5 |
+| PostgreSQL's subscriber, in its place | 42.1, 36.2, 35.8 |
+
+The sender is one process, so no subscriber can reach more than about three times PostgreSQL's, and only if that never waits. The node's share can be spread over its workers, and needs two or three of them at that rate. Its profile is flat: searching leaves and branches has 6%, and no other function over 4%. So there was no small gain to take.
+
 One transaction of ten million rows took the follower to 36 MB of memory, in a development build.
 
 ## What the stream doesn't show
@@ -79,4 +93,4 @@ One transaction of ten million rows took the follower to 36 MB of memory, in a d
 
 The way back rests on [Baton's own feed](publishing.md). `--finish` makes a slot on the target and a progress row on the source, which is why the stream's reader passes over the schema `baton_follow`.
 
-`--source-lost`, for promoting a standby, is refused. A standby is better made from the archive, since a logical stream lacks DDL, roles, sequences and `baton_outcome`.
+`--source-lost` is refused, and the manual has the steps of a promotion by hand, since no command can know what the lost source's sequences gave out. A standby is better made from the archive, since a logical stream lacks DDL, roles, sequences and `baton_outcome`.

@@ -77,7 +77,9 @@ fn address(flag: &str, url: &str, password_file: Option<&Path>) -> Result<Addres
 pub fn run(given: &Options) -> Result<()> {
     let goal = match *given {
         Options { source_lost: true, .. } => {
-            bail!("--source-lost is not supported: a cut-over needs the source")
+            bail!(
+                "--source-lost is not supported: a cut-over needs the source. The manual says how to promote a copy by hand"
+            )
         }
         Options { check: true, .. } => Goal::Check,
         Options { abandon: true, .. } => Goal::Abandon,

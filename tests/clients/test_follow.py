@@ -621,6 +621,7 @@ def test_the_way_back_has_all_that_was_written_since_the_cut_over(
     )
     with session(back.target) as db:
         pay(db)
+    assert "unless you have moved back since" in move.run("--finish")
 
 
 def test_a_cut_over_may_keep_no_way_back(move: Move) -> None:

@@ -1,10 +1,11 @@
 """A cut-over notices DDL that one side lacks, and the way back takes each column that came in."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from cluster import own_processes
+from cluster import ROOT, Node, own_processes
 from moving import Move, ask, contents
 from test_follow import move, publisher, subscribers
 
@@ -37,6 +38,54 @@ def swap(form: str, one: str, other: str) -> str:
 def way_back(move: Move) -> Move:
     assert "will stop" not in move.run("--finish")
     return Move(move.target, move.source, move.log)
+
+
+def test_the_cut_over_notices_what_baton_lacks_and_renamed_arguments(move: Move) -> None:
+    pay = "CREATE FUNCTION pay({} int, {} int) RETURNS int LANGUAGE sql AS 'SELECT payer - payee'"
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY)", pay.format("payer", "payee"))
+    move.start()
+    changes = {
+        "CREATE RULE keep AS ON DELETE TO t DO INSTEAD NOTHING": "rule keep on public.t",
+        "CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int)": "aggregate public.total",
+        "CREATE OPERATOR === (leftarg = int, rightarg = int, function = int4eq)": "public.===",
+        "CREATE TYPE span AS RANGE (subtype = int)": "range type public.span",
+        "CREATE EXTENSION citext": "extension citext",
+        "DROP FUNCTION pay;" + pay.format("payee", "payer"): "that names payee, payer",
+    }
+    ask(move.source, *changes)
+    said = move.run("--finish", status=1)
+    assert [it for it in changes.values() if it not in said] == [] and "public.~~" not in said
+
+
+def test_a_copy_is_promoted_by_the_manuals_steps(subscribers: list[Node], tmp_path: Path) -> None:
+    manual = (ROOT / "docs" / "follow.md").read_text()
+    script = manual.split("## A copy in another region")[1].split("```")[1].removeprefix("sql")
+    ask(subscribers[0], "CREATE DATABASE region")
+    ask(subscribers[0], "CREATE DATABASE other_region")
+    sides = [replace(subscribers[0], database=it) for it in ["region", "other_region"]]
+    move = Move(sides[0], sides[1], tmp_path / "log")
+    tables = """CREATE TABLE "Paid" (gone int, "Id" serial PRIMARY KEY);
+        ALTER TABLE "Paid" DROP gone;
+        CREATE TABLE p (id bigserial PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE p1 PARTITION OF p DEFAULT;
+        CREATE TABLE none (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)"""
+    pay = 'INSERT INTO p DEFAULT VALUES; INSERT INTO "Paid" DEFAULT VALUES'
+    ask(move.source, tables, pay)
+    try:
+        move.start()
+        ask(move.source, pay)
+        move.catches_up()
+    finally:
+        move.kill()
+    ask(move.source, pay)
+    move.target.psql(script)
+    ask(move.target, pay, "INSERT INTO none DEFAULT VALUES")
+    assert "this move was finished" in move.run(status=1)
+    for table in '"Paid"', "p":
+        assert sorted(ask(move.target, f"TABLE {table}")) == [(1,), (2,), (1_000_003,)]
+    assert ask(move.target, "TABLE none") == [(1_000_001,)]
+    move.run("--abandon")
+    assert not ask(move.source, "SELECT 1 FROM pg_replication_slots WHERE database = 'region'")
 
 
 def test_the_schemas_differ_by_any_property(move: Move) -> None:

@@ -155,6 +155,5 @@ pub async fn tidy(follower: &Follower, progress: &Progress, source: &mut Connect
             progress.name()
         ));
     }
-    follower.say("finished: the target has everything, and may take writes");
     Ok(())
 }

@@ -208,10 +208,15 @@ impl Follower {
         progress.claim(&mut target).await?;
         if goal == Goal::Compare {
             return self.compare(&progress, &mut turns).await;
-        } else if progress.phase != Phase::Finished {
-            finish::finish(self, &mut progress, &mut turns.source).await?;
         }
-        finish::tidy(self, &progress, &mut turns.source).await
+        let last_line = if progress.phase == Phase::Finished {
+            "finished: the cut-over had been made already. The target may take writes, unless you have moved back since"
+        } else {
+            finish::finish(self, &mut progress, &mut turns.source).await?;
+            "finished: the target has everything, and may take writes"
+        };
+        finish::tidy(self, &progress, &mut turns.source).await?;
+        self.conclude(last_line)
     }
 
     /// Follows until the move is finished.

@@ -29,6 +29,14 @@ fn flag(condition: &str, words: &str) -> String {
     format!("CASE WHEN {condition} THEN ' {words}' ELSE '' END")
 }
 
+/// A catalog's rows `o` with their schemas `n`, but for the parts of extensions.
+fn in_schema(catalog: &str, schema: &str) -> String {
+    format!(
+        "{catalog} o JOIN pg_namespace n ON n.oid = o.{schema} WHERE NOT EXISTS (SELECT FROM pg_depend d
+             WHERE d.classid = '{catalog}'::regclass AND d.objid = o.oid AND d.deptype = 'e')"
+    )
+}
+
 impl Outline {
     pub async fn read(server: &mut Connection) -> Result<Self> {
         let relations = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace";
@@ -139,6 +147,7 @@ impl Outline {
             line(
                 &[
                     "'routine ' || p.oid::regprocedure::text || ' with the body ' || left(md5(p.prosrc), 8)",
+                    "coalesce(' that names ' || nullif(array_to_string(p.proargnames, ', '), ''), '')",
                     "coalesce(' that returns ' || pg_get_function_result(p.oid), '')",
                     &flag("p.provolatile = 'i'", "immutable"),
                     &flag("p.provolatile = 's'", "stable"),
@@ -149,6 +158,14 @@ impl Outline {
                 "pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace JOIN pg_language l ON l.oid = p.prolang
                  WHERE l.lanname NOT IN ('c', 'internal')".into(),
             ),
+            line(
+                &[&format!("'rule ' || r.rulename || ' on ' || {relation}")],
+                format!("{relations} JOIN pg_rewrite r ON r.ev_class = c.oid WHERE r.rulename <> '_RETURN'"),
+            ),
+            line(&["'extension ' || o.extname"], in_schema("pg_extension", "extnamespace")),
+            line(&["'aggregate ' || o.oid::regprocedure::text"], in_schema("pg_proc", "pronamespace") + " AND o.prokind = 'a'"),
+            line(&["'operator ' || n.nspname || '.' || o.oprname"], in_schema("pg_operator", "oprnamespace")),
+            line(&["'range type ' || o.oid::regtype::text"], in_schema("pg_type", "typnamespace") + " AND o.typtype = 'r'"),
         ];
         let sql = list(queries.iter().map(|query| format!("SELECT {query} AND {IS_USERS}")), ";");
         let lines = server.rows(&sql).await?.into_iter().map(|[line]| line).collect();
