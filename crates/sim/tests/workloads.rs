@@ -177,6 +177,7 @@ fn a_stream_that_is_wrong_is_noticed() {
     for bug in [
         "feed-sealed-in-order-of-ids",
         "feed-note-outlasts-a-savepoint",
+        "feed-rule-3-records-share-a-position",
         "feed-rule-6-position-is-stale",
         "feed-rule-7-snapshot-is-later",
         "feed-rule-8-run-passes-an-update",

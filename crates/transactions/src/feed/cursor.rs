@@ -85,6 +85,11 @@ impl<'c> Cursor<'c> {
                     self.at += whole as u64;
                     let record = self.unread.split_to(whole).freeze().slice(LENGTH_BYTES..);
                     if !is_mark {
+                        let at = if planted!("feed-rule-3-records-share-a-position") {
+                            stamp.commit
+                        } else {
+                            at
+                        };
                         return Ok(Some(Item::Record(at, record)));
                     } else if let (Mark::Added { subject, terms, .. }, row) = Mark::open(&record)? {
                         let (before, mut after) = (record.slice_ref(row), row.to_vec());
