@@ -64,6 +64,28 @@ The first *after* run shared its processors with other work. Before, the feed fe
 
 **A slot costs the writers 19% to 26%, and the aim was 10%.** The guess that locks on hot rows caused that was wrong for pipelines, which are forwarded to their rows anyway: even accounts cost as much. Only reservable columns gained. A payment logs 800 bytes with no slot and 1,970 with one, so blocks are also stored sooner. By its layout, two fifths of its note are the tables' descriptions. In a profile on four shared cores, the feed's own functions had about 6% of the nodes' time.
 
+## What bounds the writers' cost
+
+These are the nodes' instructions for one of Ferrowing's transactions, three quarters of which write. They were counted as `tests/instructions` does, with `baton-sim --counted-nodes N --counted-slot`, where one consumer reads the slot.
+
+| | No slot | A slot, at a5afeb96 | With the changes below |
+| --- | --- | --- | --- |
+| One node, seeds 1 and 2 | 185,200, 187,400 | 266,300, 267,300 | 259,800, 260,700 |
+| Three nodes, seed 1 | 494,800 | | 587,300 |
+
+Three small changes took 6,600 off. By the profile, a smaller future for each append and a chunk that starts at its full size gave the round 4,300, room for a short note at its start gave about 1,300, and room for a `BEGIN` or `COMMIT` gave the sender 1,000. The other 74,600 on one node are:
+
+| Step | Instructions |
+| --- | --- |
+| Spelling the rows and marks, of which 5,800 describe the tables | 15,500 |
+| Storing the note as a row, and stamping it | 19,200 |
+| The round, of which 6,100 read the notes and 5,600 compress them | 17,000 |
+| Removing the note | 5,000 |
+| Sending | 9,500 |
+| The rest, such as the longer log | 8,400 |
+
+**The aim is out of this design's reach.** Losing 10% of the rate allows 20,600 instructions on one node, and spelling and sending take 25,000 with no storing at all. On three it allows 55,000 of the 92,500, which is more to cut than the 30,300 that storing, reading and removing a note take on one. Notes in place and descriptions that are stored once could save some, but change the format and how savepoints work, and were not built. PostgreSQL's writers pay almost nothing because its log has the rows anyway. Its sender pays afterwards, and gives a tenth of Baton's rate.
+
 ## A connection that was lost once
 
 On a crowded machine, `test_postgres_subscribes_through_kills` once lost its connection through the proxy during `CREATE_REPLICATION_SLOT`, before any kill. Its logs are gone. The proxy ends such a connection only when it stops, when the node hangs up, or when the node is evicted, cut off or silent for 2 s. The soonest of those is an eviction, after 250 ms. Freezing the node for 400 ms gave a connection that closed with no error, and 200 ms did no harm. Other sessions ride through that, so only this one would show it.
@@ -72,9 +94,11 @@ On a crowded machine, `test_postgres_subscribes_through_kills` once lost its con
 
 The shared cases pass, with PostgreSQL 15 and 18 as subscribers and with Debezium 3.7.1. `every-write-is-streamed` assumes that an addition can be overtaken, so it was run with that transaction committing first.
 
+Debezium needed no change. For 22 columns of different types and every kind of change, and for an incremental snapshot, its events have the same rows as from PostgreSQL 15. CI checks that, and runs it through kills, in about 40 s.
+
 The simulator found one bug: the protocol library joins and splits a consumer's status messages, and the sender took each piece for one message. Its consumers seldom stop within a transaction, and missed the planted bug of rule 4 in as many seeds as ran in five minutes. So rules 4 and 5 have a test of their own.
 
-One transaction of ten million rows, on two nodes with caches of 128 MiB, took a node from 194 MB to a peak of 363 MB. That was a debug build on a crowded machine, so its times say nothing.
+One transaction of ten million rows, on two nodes with caches of 128 MiB, took a node to a peak of 247 MB with no slot. With one, the peak was 288 MB once it was sealed, and 312 MB once `baton follow` had read those 358 MB of stream and applied them to another database there. The follower's was 39 MB.
 
 ## What is left
 
@@ -83,5 +107,4 @@ One transaction of ten million rows, on two nodes with caches of 128 MiB, took a
 - Row filters, column lists, `TABLES IN SCHEMA`, `publish_via_partition_root`, `binary`.
 - `baton check` gives up a damaged stream, but can't mend the leaf with the head and the slots.
 - A restore from before the first slot has no leap, so its positions may repeat.
-- Debezium runs only in its shared case, and not in CI.
 - `baton follow` from Baton copies each table with one session.

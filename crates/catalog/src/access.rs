@@ -86,6 +86,8 @@ pub struct Access {
     pub(crate) temporary_of: Cell<Option<u64>>,
     /// The last OID that it has given to a temporary object.
     pub(crate) last_temporary: Cell<Oid>,
+    /// See [`Access::count_change`].
+    pub(crate) changes: Cell<u64>,
 }
 
 impl Access {
@@ -97,6 +99,7 @@ impl Access {
             actor: Cell::default(),
             directory: RefCell::default(),
             generation: Cell::default(),
+            changes: Cell::default(),
             private: heap::Cached::default(),
             own_list: RefCell::default(),
             recording: RefCell::default(),

@@ -37,6 +37,16 @@ impl Access {
         Ok(self.store().get(PUBLICATIONS_KEY).await?.unwrap_or_default())
     }
 
+    /// Call it for each change that a publication could carry, whether or not the table has one now.
+    pub fn count_change(&self) {
+        self.changes.update(|count| count + 1);
+    }
+
+    /// How many those have been. No rollback lowers it.
+    pub fn changes_counted(&self) -> u64 {
+        self.changes.get()
+    }
+
     /// Keeps all others from changing publications, creating tables and capturing the database.
     pub async fn lock_publishing(&self) -> Result<()> {
         self.lock(PUBLISHING_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)

@@ -40,21 +40,23 @@ pub struct Description {
 pub struct Existence<'r> {
     pub publication: &'r str,
     pub exists: bool,
+    /// How many rows its session had changed by then, recorded or not.
+    pub changes: u64,
 }
 
 impl<'r> Existence<'r> {
     pub fn decode(record: &'r [u8]) -> Option<Self> {
-        let (exists, name) = record.strip_prefix(&[EXISTENCE])?.split_first_chunk()?;
-        Some(Self {
-            publication: str::from_utf8(name).ok()?,
-            exists: u32::from_be_bytes(*exists) != 0,
-        })
+        let (&exists, rest) = record.strip_prefix(&[EXISTENCE])?.split_first()?;
+        let (changes, name) = rest.split_first_chunk()?;
+        let (exists, changes) = (exists != 0, u64::from_be_bytes(*changes));
+        Some(Self { publication: str::from_utf8(name).ok()?, exists, changes })
     }
 
     pub async fn record(&self, env: &dyn Environment) -> Result<()> {
         let encode = |out: &mut Vec<u8>| {
             out.put_u8(EXISTENCE);
-            out.put_u32(self.exists.into());
+            out.put_u8(self.exists.into());
+            out.put_u64(self.changes);
             out.put_slice(self.publication.as_bytes());
         };
         record(env, encode).await
@@ -356,6 +358,7 @@ pub async fn capture_truncation(
     cascades: bool,
     restarts_identity: bool,
 ) -> Result<()> {
+    env.access().count_change();
     let mut wanted = Vec::new();
     for table in tables.iter().filter(|table| is_wanted(table, Actions::TRUNCATE)) {
         describe(env, table).await?;

@@ -321,6 +321,7 @@ impl<'a> Writer<'a> {
     pub async fn finish(&self, key: &[u8], written: Written<'_>) -> Result<()> {
         let Table { foreign_keys, referenced_by, partition_of, .. } = self.table;
         self.cx.run.env.count_usage(self.table.oid, crate::Usage::of_write(written));
+        self.cx.run.env.access().count_change();
         if !self.table.publishing.audiences.is_empty() {
             Box::pin(self.capture(key, written)).await?;
         }

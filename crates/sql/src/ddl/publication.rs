@@ -65,7 +65,8 @@ async fn save(env: &Env, all: Vec<Publication>) -> Result<()> {
     for (some, others, exists) in [(&before, &all, false), (&all, &before, true)] {
         let others = baton_model::HashSet::from_iter(others.iter().map(|it| &it.name));
         for Publication { name, .. } in some.iter().filter(|it| !others.contains(&it.name)) {
-            Existence { publication: name, exists }.record(&**env).await?;
+            let changes = env.access.changes_counted();
+            Existence { publication: name, exists, changes }.record(&**env).await?;
         }
     }
     update_audiences(env).await

@@ -27,8 +27,9 @@ pub(crate) struct Plugin {
     tables: HashMap<Oid, Known>,
     /// Each with its record.
     layouts: HashMap<Oid, (Vec<u8>, Layout)>,
-    /// Those of its publications that the open transaction has dropped, and not made again.
-    dropped: Vec<String>,
+    /// Those of its publications that the open transaction has dropped, and not made again before it changed a row.
+    /// Each with [its count of changes](Existence::changes) at the drop.
+    dropped: Vec<(String, u64)>,
     /// A transaction that has had nothing for this consumer so far.
     unannounced: Option<(Position, Stamp)>,
 }
@@ -38,7 +39,8 @@ fn malformed() -> SqlError {
 }
 
 fn encoded(message: &Message) -> Bytes {
-    let mut bytes = Vec::new();
+    // That is enough for a transaction's beginning or end.
+    let mut bytes = Vec::with_capacity(32);
     message.encode(&mut bytes);
     bytes.into()
 }
@@ -89,7 +91,7 @@ impl Plugin {
     pub fn take(&mut self, item: Item, send: &mut impl FnMut(Position, Bytes)) -> Result<()> {
         match item {
             Item::Begin(at, stamp) => self.unannounced = Some((at, stamp)),
-            Item::Commit(stamp) if let Some(name) = self.dropped.first() => {
+            Item::Commit(stamp) if let Some((name, _)) = self.dropped.first() => {
                 let at = Lsn(stamp.end());
                 return Err(no_publication(name)
                     .with_detail(format!(
@@ -117,9 +119,12 @@ impl Plugin {
                 }
             }
             Item::Record(_, ref record) if let Some(change) = Existence::decode(record) => {
-                self.dropped.retain(|name| name != change.publication);
-                let own = self.publications.iter().find(|name| *name == change.publication);
-                self.dropped.extend(own.filter(|_| !change.exists).cloned());
+                let drop = (change.publication.to_owned(), change.changes);
+                if change.exists {
+                    self.dropped.retain(|it| *it != drop);
+                } else if self.publications.contains(&drop.0) {
+                    self.dropped.push(drop);
+                }
             }
             Item::Addition { at, subject: table, before, after } => {
                 if self.prepare_for(table, Actions::UPDATE, send)? {

@@ -32,6 +32,27 @@ fn a_stream_does_not_pass_a_time_without_its_publication() {
 }
 
 #[test]
+fn a_publication_that_is_made_again_hides_no_change_of_its_own_transaction() {
+    const MAKE: &str = "CREATE PUBLICATION p FOR ALL TABLES";
+    baton_simhost::run(1, async {
+        let (node, _, mut session) = published(&Cluster::new(), "CREATE TABLE t (id int)").await;
+        let harmless = format!(
+            "INSERT INTO t VALUES (1); DROP PUBLICATION p; CREATE PUBLICATION q; CREATE TABLE u ();
+            {MAKE}; INSERT INTO t VALUES (2)"
+        );
+        session.run(&harmless).await;
+        assert_eq!(drain(&node).await, "{ t(*id) +t:1 +t:2 }");
+        let twice = format!("INSERT INTO t VALUES (3); {MAKE}; DROP PUBLICATION p");
+        let new_table = "CREATE TABLE v AS SELECT 1";
+        for change in ["UPDATE t SET id = 0", "DELETE FROM t", "TRUNCATE t", new_table, &twice] {
+            session.run(&format!("DROP PUBLICATION p; {change}; {MAKE}")).await;
+            assert_eq!(drain(&node).await, "ERROR:  42704", "{change}");
+            session.run("SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())").await;
+        }
+    });
+}
+
+#[test]
 fn a_partition_has_its_parents_row_security_and_its_writer_waits_for_no_parent() {
     baton_simhost::run(1, async {
         let schema = "CREATE TABLE m (id int) PARTITION BY RANGE (id);

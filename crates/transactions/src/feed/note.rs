@@ -25,6 +25,8 @@ const COVERS: u8 = 0;
 const PIECES: u8 = 1;
 /// A transaction keeps about this much of its note in memory.
 const KEPT_BYTES: usize = 32 << 10;
+/// Room for a short transaction's note.
+const USUAL_BYTES: usize = 1 << 10;
 /// With its length, a record has at least eight bytes (rule 3).
 const LEAST_RECORD_BYTES: usize = 4;
 const MOST_COVER_BYTES: usize = 32;
@@ -245,6 +247,7 @@ impl Transaction {
     ) -> Result<()> {
         self.writer()?;
         let mut draft = self.0.note.take().unwrap_or_default();
+        draft.rest.reserve(USUAL_BYTES.saturating_sub(draft.rest.len()));
         let start = draft.rest.len() + LENGTH_BYTES;
         draft.rest.resize(start, 0);
         write(&mut draft.rest);

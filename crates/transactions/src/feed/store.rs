@@ -296,12 +296,14 @@ impl Feed {
     pub(super) async fn append(&mut self, first: Position, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
             let label = Label { start: self.head.end, first };
-            let (_, chunk) = self.chunk.get_or_insert_with(|| (label, Vec::new()));
+            let (_, chunk) =
+                self.chunk.get_or_insert_with(|| (label, Vec::with_capacity(CHUNK_BYTES)));
             let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - chunk.len()));
             chunk.extend_from_slice(now);
             (self.head.end, bytes) = (self.head.end + now.len() as u64, later);
             if chunk.len() == CHUNK_BYTES {
-                self.store_chunk().await?;
+                // In line, it would make each call copy a far larger future.
+                Box::pin(self.store_chunk()).await?;
             }
         }
         Ok(())
