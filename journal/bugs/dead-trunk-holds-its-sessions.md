@@ -18,4 +18,6 @@ The first fix failed `a_trunk_that_alone_gets_nothing_through_keeps_no_client_fr
 
 **The tests.** `a_trunk_that_alone_gets_nothing_through_gives_its_sessions_up_in_time` and the three after it, with the planted `dead-trunk-is-kept`, `stuck-session-blocks-the-next-trunk` and `cut-passes-for-a-dead-trunk`.
 
+**Measured.** Real processes had one trunk's packets dropped by nftables, twice for each kind. The longest wait was 4.0 s if all that the node sent was lost, and 4.5 s if only its large packets were. Eight open transactions outlasted each of four cuts of all connections, of 1.8 to 13.5 s, and 25 s of 10% loss each way.
+
 **Cost.** An idle trunk has one probe a second. A session's `tcp_keepalives_` settings still don't reach a trunk, since its sessions may disagree.

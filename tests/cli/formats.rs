@@ -2,7 +2,7 @@
 //! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
 //! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, that
 //! of a20f037 (0.5.0) `format-6/`, that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`, that of
-//! 59c682ee `release-0.7.0/`, and that of efba5669 `release-0.8.0/`.
+//! 59c682ee `release-0.7.0/`, that of efba5669 `release-0.8.0/`, and that of f65e13e5 `release-0.9.0/`.
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -11,7 +11,7 @@ use std::process::Command;
 use crate::harness::{Cluster, Process, baton, eventually, output};
 use crate::upgrade::{GUARD_PORT, Release, answer, hold_ports, open};
 
-const RELEASES: [Release; 7] = [
+const RELEASES: [Release; 8] = [
     Release { folder: "format-3", answers: include_str!("format-3/answers.txt") },
     Release { folder: "format-4", answers: include_str!("format-4/answers.txt") },
     Release { folder: "format-5", answers: include_str!("format-5/answers.txt") },
@@ -19,6 +19,16 @@ const RELEASES: [Release; 7] = [
     Release { folder: "release-0.6.0", answers: include_str!("release-0.6.0/answers.txt") },
     Release { folder: "release-0.7.0", answers: include_str!("release-0.7.0/answers.txt") },
     Release { folder: "release-0.8.0", answers: include_str!("release-0.8.0/answers.txt") },
+    Release { folder: "release-0.9.0", answers: include_str!("release-0.9.0/answers.txt") },
+];
+
+const LATER_QUESTIONS: [&str; 2] =
+    [include_str!("release-0.7.0/questions.sql"), include_str!("release-0.9.0/questions.sql")];
+/// The releases that have block servers, each with how many of those questions it has answered.
+const SPREAD: [(Release, usize); 3] = [
+    (Release { folder: "release-0.7.0", answers: include_str!("release-0.7.0/spread.txt") }, 1),
+    (Release { folder: "release-0.8.0", answers: include_str!("release-0.8.0/spread.txt") }, 1),
+    (Release { folder: "release-0.9.0", answers: include_str!("release-0.9.0/spread.txt") }, 2),
 ];
 
 #[test]
@@ -38,11 +48,55 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
                 eventually("the mirrors", || (in_sync() == usize::from(after)).then_some(()));
             }
             assert!(cluster.operate("check").ends_with("sound\n"));
-            assert_eq!(cluster.status()["level"], 2);
+            let level = if release.folder < "release-0.9.0" { 2 } else { 3 };
+            assert_eq!(cluster.status()["level"], level);
             release.assert_answers(&cluster);
             // Their indexes may hold what `lower` gave then.
             let lowered = if release.folder < "release-0.7.0" { "Éa\n" } else { "éa\n" };
             assert_eq!(answer(&mut cluster.connect(0), "SELECT lower('ÉA')"), lowered);
+        }
+    }
+}
+
+#[test]
+fn their_block_servers_open_whole_before_and_after_finalize() {
+    for ((release, asked), finalizes) in SPREAD.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let _ports = hold_ports();
+        let address = |number| format!("127.0.0.1:{}", GUARD_PORT + number);
+        let mut cluster = Cluster::plan(2).with_storage_at(&[address(1)]);
+        let (folder, root) = (cluster.folder().parent().unwrap().to_owned(), address(1));
+        release.unpack_archive("spread", &folder);
+        let start = |number: u16| {
+            let words = format!("blocks --listen {} --storage {root}", address(7 + number));
+            let mut blocks = baton(&format!("{words} --cache 16MiB --threads 2 --dir"));
+            Process::start(blocks.arg(folder.join(number.to_string())))
+        };
+        let servers = [1, 2, 3].map(start);
+        cluster.start_all();
+        if finalizes {
+            let mut finalize = baton(&format!("finalize --storage {root}"));
+            eventually("finalize", || finalize.output().unwrap().status.success().then_some(()));
+            assert_eq!(cluster.status()["level"], 3);
+        }
+        drop(servers);
+        cluster.nodes.iter_mut().for_each(|node| node.process = None);
+        cluster.kill_mirror(0);
+        let _servers = [1, 2, 3].map(start);
+        cluster.start_all();
+        release.assert_answers_also_to(&LATER_QUESTIONS[..*asked], &cluster);
+    }
+}
+
+#[test]
+fn the_backups_and_archives_of_their_block_servers_restore_whole() {
+    for (release, asked) in SPREAD {
+        let unpacked = tempfile::tempdir().unwrap();
+        release.unpack_archive("spread", unpacked.path());
+        for source in ["backup", "archive"].map(|it| unpacked.path().join(it)) {
+            let mut cluster = Cluster::plan(2);
+            output(baton("restore --from").arg(source).arg("--dir").arg(cluster.folder()));
+            cluster.start_all();
+            release.assert_answers_also_to(&LATER_QUESTIONS[..asked], &cluster);
         }
     }
 }

@@ -48,7 +48,11 @@ pub struct Release {
 
 impl Release {
     pub fn unpack(&self, servers: u16, into: &Path) {
-        let archive = format!("tests/cli/{}/servers-{servers}.tar.xz", self.folder);
+        self.unpack_archive(&format!("servers-{servers}"), into);
+    }
+
+    pub fn unpack_archive(&self, name: &str, into: &Path) {
+        let archive = format!("tests/cli/{}/{name}.tar.xz", self.folder);
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
         output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(into));
     }
@@ -64,8 +68,13 @@ impl Release {
     }
 
     pub fn assert_answers(&self, cluster: &Cluster) {
+        self.assert_answers_also_to(&[], cluster);
+    }
+
+    pub fn assert_answers_also_to(&self, later_questions: &[&str], cluster: &Cluster) {
         let mut client = cluster.connect(0);
         let statements = QUESTIONS.lines().filter(|line| !line.starts_with("--"));
+        let statements = statements.chain(later_questions.iter().flat_map(|it| it.lines()));
         let answers: String = statements.map(|statement| answer(&mut client, statement)).collect();
         for (ours, theirs) in answers.lines().zip(self.answers.lines()) {
             assert_eq!(ours, theirs, "{}", self.folder);

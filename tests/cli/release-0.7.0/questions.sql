@@ -1,0 +1,14 @@
+SELECT * FROM later.tills ORDER BY id;
+SELECT tableoid::regclass::text, count(*), sum(price), sum(later.tax(price)) FROM later.sales GROUP BY 1 ORDER BY 1;
+SELECT * FROM later.sales WHERE id IN (7, 320) ORDER BY id;
+SELECT count(*) FROM later.parcels WHERE labels @> '{late}' OR labels @> '{l3,m4}';
+SELECT count(*) FROM later.parcels WHERE facts @> '{"bay": 5}';
+SELECT datname, datconnlimit FROM pg_database ORDER BY 1;
+CALL later.sell(331, 333);
+SELECT * FROM later.tills ORDER BY id;
+INSERT INTO later.sales (id, day, price) VALUES (400, '2030-01-01', -1);
+UPDATE later.tills SET balance = balance - 1000000 WHERE id = 0;
+SET ROLE clerk;
+SELECT count(*) FROM later.parcels;
+INSERT INTO later.parcels (id, owner) VALUES (600, 'baton');
+RESET ROLE;

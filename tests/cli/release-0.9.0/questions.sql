@@ -1,0 +1,12 @@
+SELECT * FROM later.marks ORDER BY id;
+SELECT relname, relreplident, reloptions FROM pg_class WHERE relname IN ('marks', 'guarded') ORDER BY 1;
+SELECT rolcreaterole, rolreplication, rolconnlimit, rolvaliduntil FROM pg_roles WHERE rolname = 'keeper';
+SELECT admin_option FROM pg_auth_members WHERE member = 'keeper'::regrole;
+SELECT has_table_privilege('keeper', 'later.guarded', 'SELECT WITH GRANT OPTION');
+SELECT pubname, pubinsert, pubupdate, pubdelete FROM pg_publication;
+SELECT tablename FROM pg_publication_tables ORDER BY 1;
+SELECT slot_name, plugin, database FROM pg_replication_slots;
+SET ROLE clerk;
+SELECT max(id) FROM later.marks;
+SELECT secret FROM later.marks;
+RESET ROLE;
