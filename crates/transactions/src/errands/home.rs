@@ -43,8 +43,28 @@ impl Default for Home {
     }
 }
 
-type Inbox = Watched<Option<VecDeque<Arrival>>>;
+type Inbox = Watched<Option<Unbegun>>;
 type Arrival = (LifeId, u64, Dispatch, Option<Envelope>, Instant);
+
+/// An errand is here until a connection shows its number, so a cancel always finds it.
+#[derive(Default)]
+struct Unbegun {
+    waiting: VecDeque<Arrival>,
+    /// The numbers of those that are on their way to a connection, and whether each has been cancelled.
+    taken: Vec<(u64, bool)>,
+}
+
+impl Unbegun {
+    fn take(&mut self) -> Option<Arrival> {
+        self.waiting.pop_front().inspect(|&(_, number, ..)| self.taken.push((number, false)))
+    }
+
+    /// Says whether it has been cancelled.
+    fn forget(&mut self, number: u64) -> bool {
+        let at = self.taken.iter().position(|&(other, _)| other == number);
+        at.is_some_and(|at| self.taken.swap_remove(at).1)
+    }
+}
 
 /// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
 pub struct Errand {
@@ -53,6 +73,7 @@ pub struct Errand {
     number: u64,
     stub: Option<Stub>,
     envelope: Option<Envelope>,
+    has_begun: bool,
     is_committing: bool,
     pub request: Bytes,
     pub arrived: Instant,
@@ -71,9 +92,9 @@ impl NodeState {
         dispatch: Dispatch,
         envelope: Option<Envelope>,
     ) {
-        let inbox = self.inbox_for(number);
         let arrival = (origin, number, dispatch, envelope, baton_host::now());
-        if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
+        let add = |inbox: &mut Unbegun| inbox.waiting.push_back(arrival);
+        if self.inbox_for(number).update(|inbox| inbox.as_mut().map(add)).is_none() {
             self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
         }
     }
@@ -81,7 +102,8 @@ impl NodeState {
     /// Declines an errand that has yet to begin, or stops one that has.
     pub(crate) fn cancel_errand(&self, number: u64) {
         let waiting = self.inbox_for(number).lock().as_mut().and_then(|inbox| {
-            inbox.remove(inbox.iter().position(|&(_, other, ..)| other == number)?)
+            inbox.taken.iter_mut().for_each(|(other, cancelled)| *cancelled |= *other == number);
+            inbox.waiting.remove(inbox.waiting.iter().position(|&(_, other, ..)| other == number)?)
         });
         match waiting {
             Some((origin, ..)) => {
@@ -128,13 +150,14 @@ impl Database {
     pub async fn next_errand(&self) -> Errand {
         let inbox = &self.0.errands.home.inboxes[baton_host::worker()];
         let (origin, number, Dispatch { stub, request }, envelope, arrived) =
-            inbox.until(|inbox| inbox.get_or_insert_default().pop_front()).await;
+            inbox.until(|inbox| inbox.get_or_insert_default().take()).await;
         Errand {
             node: self.0.clone(),
             origin,
             number,
             stub,
             envelope,
+            has_begun: false,
             is_committing: false,
             request,
             arrived,
@@ -175,10 +198,24 @@ impl Connection {
 }
 
 impl Errand {
+    /// Whether its origin has made ready for a commit that stores something.
+    pub fn may_write(&self) -> bool {
+        self.stub.is_some()
+    }
+
     /// Lets the origin cancel the connection's statements, until it runs another errand.
-    pub fn run_on(&self, connection: &Connection) {
+    pub fn run_on(&mut self, connection: &Connection) {
         connection.0.session.origin.store(self.origin.0, Ordering::Relaxed);
         connection.0.session.errand.store(self.number, Ordering::Relaxed);
+        self.has_begun = true;
+        if self.leave_inbox() {
+            connection.handle().cancel();
+        }
+    }
+
+    /// Says whether it has been cancelled there.
+    fn leave_inbox(&self) -> bool {
+        self.node.inbox_for(self.number).lock().as_mut().is_some_and(|it| it.forget(self.number))
     }
 
     /// Call this once, just before the commit, with what [`Self::answer`] will be given after it.
@@ -223,6 +260,9 @@ impl Errand {
     }
 
     fn end(self, delivery: Delivery) {
+        if !self.has_begun {
+            self.leave_inbox();
+        }
         if self.is_committing {
             self.node.errands.home.committing.update(|counts| {
                 let count = counts.get_mut(&self.origin).expect("it was counted");

@@ -23,7 +23,7 @@ use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{Connection, Error, Promises, Result};
 
-/// A cancel is lost if it comes while the errand passes from its home's inbox to a guest.
+/// The first cancel may have left before the errand did.
 const CANCEL_AGAIN: Duration = Duration::from_millis(50);
 const READ_AGAIN: Duration = Duration::from_millis(100);
 

@@ -4,6 +4,7 @@ mod additions;
 mod annex;
 mod blankets;
 mod crowds;
+mod errands;
 mod faults;
 mod full_cells;
 mod harness;
