@@ -64,6 +64,11 @@ fn renders_rows(name: &str) -> bool {
         && function_kind(name).is_some()
 }
 
+/// Whether a built-in function of this name belongs to `information_schema`, and not to `pg_catalog`.
+pub(super) fn is_of_information_schema(name: &str) -> bool {
+    name.starts_with("_pg_")
+}
+
 /// A built-in function's name, without its schema.
 pub(super) fn function_name(name: &Name) -> Result<&str> {
     match name.qualifier() {
@@ -161,6 +166,9 @@ impl Binder<'_, '_> {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function"));
         }
         match (name, &args[..]) {
+            ("pg_terminate_backend", [_, _]) => {
+                Err(SqlError::unsupported("pg_terminate_backend with a timeout"))
+            }
             ("pg_typeof", [arg]) => {
                 let ty = Expr::constant(arg.declared().oid(), Type::RegType);
                 // The argument is computed for its effects and its errors.

@@ -3,14 +3,14 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use baton_catalog::{PG_CATALOG, Parameter, Routine};
+use baton_catalog::{INFORMATION_SCHEMA, PG_CATALOG, Parameter, Routine};
 use baton_syntax::ast::{Call, CallForm};
 use baton_values::{
     Category, Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures,
     resolve_overload, sql_error,
 };
 
-use super::call::{check_count, function_name};
+use super::call::{check_count, function_name, is_of_information_schema};
 use super::coerce::types_of;
 use super::literal::array_of;
 use super::overloads::{Candidate, choose};
@@ -62,7 +62,8 @@ impl Binder<'_, '_> {
         let built_in = |args: Option<Vec<Expr>>| {
             Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))
         };
-        let is_bare = is_positional && call.name.schema.is_none();
+        let is_bare =
+            is_positional && call.name.schema.is_none() && !self.is_sought_in_information(call);
         if routines.is_empty() && (is_built_in || is_bare || self.called_type(call).is_some()) {
             return built_in(None);
         }
@@ -84,6 +85,11 @@ impl Binder<'_, '_> {
             ));
         }
         self.routine_call(call, args, &chosen, false).map(Callee::Routine)
+    }
+
+    /// Stored text has found its function already, perhaps by another search path.
+    fn is_sought_in_information(&self, call: &Call) -> bool {
+        is_of_information_schema(&call.name.name) && !self.is_replaying()
     }
 
     /// In stored text, a name means what it meant at first.
@@ -120,14 +126,17 @@ impl Binder<'_, '_> {
             Candidate::fit(it, (call, args.len()), is_procedure, rank(it.schema))
         };
         let mut candidates = Vec::from_iter(routines.iter().filter_map(fit));
+        let home =
+            if self.is_sought_in_information(call) { INFORMATION_SCHEMA } else { PG_CATALOG };
         if let Ok(name) = function_name(&call.name)
+            && (home == PG_CATALOG || path.contains(&home))
             && !is_settled
             && names.is_empty()
             && !call.is_variadic
         {
             let of_session = self.env.functions(name).into_iter().map(|it| it.signature());
             let signatures = of_session.chain(built_in_signatures(name));
-            let fit = |it| Candidate::built_in(it, args.len(), rank(PG_CATALOG));
+            let fit = |it| Candidate::built_in(it, args.len(), rank(home));
             candidates.extend(signatures.filter_map(fit));
         }
         // A partition's row counts as its parent's where only that is wanted.

@@ -115,6 +115,22 @@ SELECT index, name, array_agg(pg_index_column_has_property(index::regclass, n, n
 -- => ordered|x|{NULL,NULL,NULL,NULL,NULL}
 SELECT array_agg(information_schema._pg_index_position('ordered'::regclass, n::int2) ORDER BY n) FROM generate_series(0, 4) n;
 -- => {2,3,NULL,NULL,1}
+-- Those functions are found only in their own schema, and hide nobody's.
+SELECT _pg_char_max_length(1043, 13);
+-- => ERROR:  42883
+SELECT * FROM pg_catalog._pg_expandarray(ARRAY[7]);
+-- => ERROR:  42883
+SET search_path = public, information_schema;
+CREATE VIEW expanded AS SELECT x FROM _pg_expandarray(ARRAY[7]);
+CREATE FUNCTION _pg_char_max_length(oid, int) RETURNS int LANGUAGE sql AS 'SELECT -1';
+SELECT _pg_char_max_length(1043, 13), information_schema._pg_char_max_length(1043, 13);
+-- => -1|9
+SET search_path = information_schema, public;
+SELECT _pg_char_max_length(1043, 13);
+-- => 9
+RESET search_path;
+SELECT _pg_char_max_length(1043, 13), x, pg_get_viewdef('expanded') LIKE '%information_schema._pg_expandarray(%' FROM expanded;
+-- => -1|7|t
 CREATE VIEW sums AS SELECT sum(d) FROM kinds;
 CREATE SEQUENCE counter;
 CREATE TABLE t (k int);

@@ -323,6 +323,8 @@ fn a_session_is_interrupted_from_another_node_only_by_who_may() {
         assert_eq!(b.ask(&format!("SELECT pg_cancel_backend({pid})")).await, "ERROR:  42501");
         b.run(&format!("RESET ROLE; SELECT pg_cancel_backend({pid})")).await;
         assert_eq!(a.answer().await, "ERROR:  57014");
+        let waiting = format!("SELECT pg_terminate_backend({pid}, 1000)");
+        assert_eq!(b.ask(&waiting).await, "ERROR:  0A000");
         b.run(&format!("SELECT pg_terminate_backend({pid})")).await;
         assert_eq!(a.answer().await, "FATAL:  57P01, <closed>");
     });

@@ -7,6 +7,7 @@ use baton_syntax::ast::{Call, CallForm};
 use baton_values::{Category, Postgres, common_type};
 
 use crate::bind::Binder;
+use crate::bind::call::is_of_information_schema;
 use crate::bind::literal::array_of;
 use crate::bind::overloads::{Candidate, choose};
 use crate::plan::Expr;
@@ -23,15 +24,24 @@ impl<'e> Binder<'_, 'e> {
     pub(in crate::bind) fn note_built_in(&mut self, call: &Call) {
         let rivals = Vec::from_iter(self.namesakes(&call.name.name).iter().map(|it| it.oid));
         let bytes = call.span.bytes();
-        if rivals.is_empty() || bytes.is_empty() || call.form != CallForm::Plain {
+        let needs_schema = self.is_noting()
+            && is_of_information_schema(&call.name.name)
+            && call.name.qualifier() != Some("information_schema");
+        if rivals.is_empty() && !needs_schema || bytes.is_empty() || call.form != CallForm::Plain {
             return;
         }
         let meaning = self.stored.as_ref().and_then(|it| it.recorded(bytes.start)).cloned();
-        let notes = self.notes().expect("it has found namesakes");
+        let notes = self.notes().expect("it is noting");
         match meaning {
             Some(Meaning::Type(ty)) => {
                 notes.rewrite(bytes, Rewrite::Name("CAST".into()));
                 notes.rewrite(call.arg_spans[0].bytes(), Rewrite::Target(ty));
+            }
+            None if needs_schema => {
+                notes.rewrite(
+                    bytes,
+                    Rewrite::Name(format!("information_schema.{}", call.name.name)),
+                );
             }
             None if call.name.schema.is_none() => {
                 let name = call.name.name.as_str().into();
