@@ -219,6 +219,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A monitor ends an idle session that has long been on no node](bugs/monitor-ends-an-absent-session.md)
 - [A stop closes behind a commit's reply that its client has yet to read](bugs/stop-closes-behind-an-unread-reply.md)
 - [A rerun takes a pipeline's whole time off each statement's timeout](bugs/rerun-charges-each-statement-for-all.md)
+- [A hand-back spends some of `transaction_timeout`](bugs/forwarding-spends-transaction-timeout.md)
 - [After a decline, an update missed a row that its transaction had just read](bugs/second-run-misses-a-row-it-saw.md)
 - [A pipeline's additions were made again after a later commit, yet it missed a new row](bugs/rerun-tail-follows-a-later-commit.md)
 - [A crowd that adds twice to one row waits for room that only it can make](bugs/second-additions-wait-for-room.md)

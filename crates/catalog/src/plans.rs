@@ -25,6 +25,10 @@ impl Dependencies {
         (snapshot.is_none() || snapshot >= since) && (only_for.is_none() || snapshot == only_for)
     }
 
+    pub fn is_for(&self, viewpoint: &Arc<Viewpoint>) -> bool {
+        self.viewpoint == *viewpoint
+    }
+
     /// Whether both plans are for the same role and search path, for any new snapshot, and from
     /// definitions that all sessions see.
     pub fn have_same_users(&self, other: &Self) -> bool {

@@ -1,6 +1,7 @@
 //! The audit log: who has logged in, what was denied, and the statements that `log_statement` asks for.
 //!
 //! A session's own node writes its entries, also for work that it forwards, since only that knows the client.
+//! It goes by plans that it has just checked, and a guest runs no plan that would have been entered otherwise.
 //! A guest adds only the tables that routines use there, under the session's process ID.
 //! A statement is entered before it runs, so nothing that its client does later can keep it out. It is
 //! entered as its [`Outline`], which has no constants.
@@ -16,7 +17,7 @@ use serde::Serialize;
 
 use crate::Engine;
 use crate::environment::Environment;
-use crate::runner::{Plan, Prepared};
+use crate::runner::{Plan, Prepared, digest};
 
 /// Takes each entry. It must not wait.
 #[derive(Clone)]
@@ -167,6 +168,17 @@ impl Environment {
     fn audited(&self) -> Audited {
         let chosen = |least: Audited| least.max(self.session.settings.borrow().current.audited);
         self.local.auditing.least.get().map_or(Audited::Nothing, chosen)
+    }
+
+    /// Whether a query's plan decides if it is entered, or how.
+    #[inline]
+    pub fn audits_queries(&self) -> bool {
+        self.audited() >= Audited::Changes
+    }
+
+    /// A digest of all that an entry takes from a plan.
+    pub fn audited_facts(&self, plan: &Plan) -> u64 {
+        digest(&(self.names_in(plan), plan.prepared.may_write()))
     }
 
     /// Call this before a client's statement runs, here or elsewhere. A query comes with its plan.

@@ -1,8 +1,12 @@
 //! What the audit log has of sessions that are proxied, forwarded and moved.
 
+use baton_simhost::times_reached;
+
+use crate::forwarding::{ADD, client_away_from_home};
 use crate::hot_rows::{payment, sender_of_errands};
 use crate::raw::{Raw, extended, query, sync};
-use crate::stage::{Stage, tell, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell, tell_at_the_level_before};
+use crate::standing::{call, parse, synced};
 
 /// Takes the entries so far, and keeps those that have each of these parts.
 fn take(stage: &Stage, parts: &[&str]) -> Vec<String> {
@@ -102,6 +106,76 @@ fn forwarded_work_is_entered_by_the_node_that_knows_its_client() {
         client.ask(&payment()).await;
         assert_eq!(take(stage, &["INSERT INTO entry"]).len(), 1);
     });
+}
+
+const SWIPE: &str = "UPDATE card SET n = n + 1";
+
+/// Its `card` and its `peek()`, which writes only for Bob, depend on its search path. It has run them as Ann.
+async fn forwarding_tenant(stage: &Stage, audited: &str) -> Raw {
+    let mut client = client_away_from_home(stage).await;
+    let schemas = format!(
+        "CREATE SCHEMA ann; CREATE TABLE ann.card AS SELECT 0 AS n; CREATE VIEW ann.peek AS SELECT 1 AS n;
+         CREATE SCHEMA bob; CREATE TABLE bob.card AS SELECT 0 AS n;
+         CREATE FUNCTION swipe() RETURNS int LANGUAGE plpgsql AS 'BEGIN {SWIPE}; RETURN 1; END';
+         CREATE VIEW bob.peek AS SELECT swipe() AS n"
+    );
+    assert!(!client.say(&schemas).await.contains("E("));
+    client.say(&format!("SET search_path = ann, public; SET log_statement = '{audited}'")).await;
+    let texts = [parse("swipe", SWIPE), parse("peek", PEEK), extended(SWIPE), extended(PEEK)];
+    assert!(!client.ask(&synced(&texts)).await.contains("E("));
+    client
+}
+
+/// Its column comes from no table, so a client can't tell one tenant's plan from the other's.
+const PEEK: &str = "SELECT n + 0 FROM peek";
+
+async fn forward(client: &mut Raw, request: Vec<u8>) {
+    let before = times_reached("errand: it commits");
+    let replies = client.ask(&synced(&[extended(ADD), request])).await;
+    assert!(!replies.contains("E("), "{replies}");
+    assert!(times_reached("errand: it commits") > before, "it was not forwarded");
+}
+
+#[test]
+fn forwarded_work_is_entered_by_a_plan_that_holds_for_its_session() {
+    tell(async |stage| {
+        let mut client = forwarding_tenant(stage, "mod").await;
+        client.say("SET search_path = bob, public").await;
+        for (request, shown, table) in [
+            (extended(SWIPE), "UPDATE card", "bob.card"),
+            (call("swipe"), "UPDATE card", "bob.card"),
+            (extended(PEEK), "FROM peek", "bob.peek"),
+            (call("peek"), "FROM peek", "bob.peek"),
+        ] {
+            take(stage, &[]);
+            forward(&mut client, request).await;
+            let entries = take(stage, &["\"statement\"", shown]);
+            assert!(matches!(&entries[..], [it] if it.contains(table)), "{shown}: {entries:#?}");
+        }
+    });
+}
+
+#[test]
+fn a_home_runs_only_what_has_been_entered() {
+    for is_string in [false, true] {
+        tell(async move |stage| {
+            let request = match is_string {
+                true => query(&format!("{ADD}; {SWIPE}")),
+                false => synced(&[extended(ADD), extended(SWIPE)]),
+            };
+            let (mut client, mut other) =
+                (forwarding_tenant(stage, "mod").await, stage.direct().await);
+            other.say(&format!("BEGIN; {ADD}")).await;
+            take(stage, &[]);
+            client.send(&request).await;
+            millis(100).await;
+            assert_eq!(take(stage, &["UPDATE card", "ann.card", "forwarded: Some"]).len(), 1);
+            other.say("ALTER TABLE ann.card RENAME TO old; ALTER TABLE bob.card SET SCHEMA public; COMMIT").await;
+            assert!(!client.replies().await.contains("E("));
+            assert_eq!(other.value("TABLE card").await, "1");
+            assert_eq!(take(stage, &["UPDATE card", "public.card"]).len(), 1);
+        });
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A prepared statement's parameters keep their own domains wherever it runs.
+//! A prepared statement keeps its parameters' domains, and the rest of its meaning, wherever it runs.
 
 use baton_simhost::times_reached;
 use futures::future::join_all;
@@ -6,7 +6,7 @@ use futures::future::join_all;
 use crate::forwarding::{ADD, client_away_from_home};
 use crate::raw::{Raw, extended, message};
 use crate::stage::{Stage, tell, tell_at_the_level_before};
-use crate::standing::{parse, synced};
+use crate::standing::{call, parse, synced};
 
 const BOOK: &str = "INSERT INTO entry VALUES ($1)";
 
@@ -45,6 +45,51 @@ async fn move_among_another_tenants_sessions(stage: &Stage) {
 fn a_moved_statement_takes_no_domain_from_another_session() {
     tell(move_among_another_tenants_sessions);
     tell_at_the_level_before(move_among_another_tenants_sessions);
+}
+
+#[test]
+fn a_moved_statement_describes_its_own_sessions_table() {
+    tell(async |stage| {
+        const READ: &str = "SELECT amount FROM entry WHERE amount = $1";
+        for schema in ["yen", "dinar"] {
+            let tenant =
+                format!("CREATE SCHEMA {schema}; CREATE TABLE {schema}.entry (amount int)");
+            stage.direct().await.say(&tenant).await;
+        }
+        let mut client = prepare_in("dinar", READ, stage.client().await).await;
+        let own = client.value("SELECT 'entry'::regclass::oid").await.parse::<u32>().unwrap();
+        let other = async |node| prepare_in("yen", READ, stage.direct_to(node).await).await;
+        let _others = join_all((0..24).map(|at| other(at % 3))).await;
+        stage.lose_node(&mut client).await;
+        let (mut call, execute) = (call_with("1"), message(b'E', &[0; 5]));
+        call.truncate(call.len() - execute.len());
+        client.send(&synced(&[call, message(b'D', b"P\0"), execute])).await;
+        let (_bound, (kind, fields)) = (client.receive().await, client.receive().await.unwrap());
+        assert_eq!(
+            (kind, &fields[2..13]),
+            (b'T', &[&b"amount\0"[..], &own.to_be_bytes()].concat()[..])
+        );
+    });
+}
+
+#[test]
+fn a_moved_statement_reads_its_literals_as_its_last_plan_did() {
+    for change in ["ALTER TABLE pay ADD note text", "SET search_path = london, public"] {
+        tell(async move |stage| {
+            let mut client = stage.client().await;
+            client.say("CREATE TABLE pay AS SELECT timestamptz '2019-12-31 20:00+00' AS at").await;
+            client.say("SET TIME ZONE 'Asia/Tokyo'").await;
+            let count = "SELECT count(*) FROM pay WHERE at >= '2020-01-01'";
+            assert_eq!(
+                client.ask(&synced(&[parse("p", count), call("p")])).await,
+                "1 2 T D(1) C Z(I)"
+            );
+            client.say(&format!("SET TIME ZONE 'UTC'; {change}")).await;
+            assert_eq!(client.ask(&synced(&[call("p")])).await, "2 T D(0) C Z(I)");
+            stage.lose_node(&mut client).await;
+            assert_eq!(client.ask(&synced(&[call("p")])).await, "2 T D(0) C Z(I)", "{change}");
+        });
+    }
 }
 
 #[test]

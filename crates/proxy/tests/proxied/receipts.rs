@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use crate::raw::{Raw, extended, query};
-use crate::stage::{Stage, millis, tell_against, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
 use crate::standing::{call, parse, synced};
 
 async fn is_stored(stage: &Stage, text: &str) -> bool {
@@ -56,6 +56,16 @@ fn a_proxied_commit_stores_no_setting_statement_or_reply_in_the_clear() {
             assert!(!is_stored(stage, "sesame").await);
         });
     }
+}
+
+#[test]
+fn nor_does_a_sessions_entry_on_the_roll() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("SET application_name = sesame").await;
+        millis(1500).await;
+        assert!(!is_stored(stage, "sesame").await);
+    });
 }
 
 #[test]

@@ -143,6 +143,7 @@ pub(crate) struct Peers {
     /// Set once storage is known to say that somebody has listed the sessions.
     pub(super) noted_listing: tokio::sync::OnceCell<()>,
     pub(super) lacks_entries: tokio::sync::Notify,
+    pub(super) roll_key: baton_wire::Secret,
     pub(super) cache: Cache,
     pub(super) database: Database,
     pub(super) sessions: Arc<Registry>,
@@ -180,6 +181,7 @@ impl Peers {
             roster: Roster::default(),
             noted_listing: Default::default(),
             lacks_entries: Default::default(),
+            roll_key: life.secret().for_purpose("roll"),
             cache,
             database: database.clone(),
             sessions,

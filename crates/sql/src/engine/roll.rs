@@ -44,7 +44,8 @@ struct RollEntry {
     database: Oid,
     client: Option<SocketAddr>,
     connected: i64,
-    application: String,
+    /// Sealed with `origin`, so that no backup shows it, or that two sessions have the same.
+    application: Vec<u8>,
 }
 
 /// How far one node has seen to a session's entry.
@@ -61,24 +62,6 @@ impl Enrolment {
     }
 }
 
-impl From<RollEntry> for Activity {
-    fn from(entry: RollEntry) -> Self {
-        let RollEntry { pid, origin, role, database, client, connected, application, .. } = entry;
-        Self {
-            pid,
-            node: NodeId::default(),
-            origin,
-            role,
-            database,
-            client,
-            connected,
-            phase_started: connected,
-            application,
-            ..Self::default()
-        }
-    }
-}
-
 impl Peers {
     pub fn has_roll(&self) -> bool {
         self.life.view().level >= Level::THIRD
@@ -87,8 +70,28 @@ impl Peers {
     fn entry_of(&self, session: &Handle) -> RollEntry {
         let activity = session.activity.lock();
         let Activity { pid, origin, role, database, client, connected, .. } = *activity;
-        let (cluster, application) = (self.life.database(), activity.application.clone());
+        let (cluster, application) =
+            (self.life.database(), self.roll_key.seal(&(origin, &activity.application)));
         RollEntry { cluster, pid, origin, role, database, client, connected, application }
+    }
+
+    /// It has no `application_name` if that was sealed with a secret that has been given up.
+    fn row_of(&self, entry: RollEntry) -> Activity {
+        let RollEntry { pid, origin, role, database, client, connected, mut application, .. } =
+            entry;
+        let application = self.roll_key.open::<(u64, String)>(&mut application);
+        Activity {
+            pid,
+            node: NodeId::default(),
+            origin,
+            role,
+            database,
+            client,
+            connected,
+            phase_started: connected,
+            application: application.map(|(_, name)| name).unwrap_or_default(),
+            ..Activity::default()
+        }
     }
 
     fn decode_entry(&self, stored: &[u8]) -> Option<RollEntry> {
@@ -105,7 +108,7 @@ impl Peers {
         };
         let stored = self.database.read_roll(pids).await?;
         let entries = stored.iter().filter_map(|it| self.decode_entry(it));
-        Ok(entries.map(Activity::from).filter(|it| which.includes(it)).collect())
+        Ok(entries.map(|it| self.row_of(it)).filter(|it| which.includes(it)).collect())
     }
 
     /// One that no session has, on this node or any other.

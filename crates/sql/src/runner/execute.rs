@@ -175,7 +175,7 @@ impl Runner {
                         (self.plan_for(query, &call).await?, statement)
                     }
                 };
-                caller.note_plan();
+                caller.admit_plan(&plan)?;
                 call.outline.inspect(|it| env.audit_statement(whole, it, Some(&plan), false));
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));

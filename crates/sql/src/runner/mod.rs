@@ -42,7 +42,7 @@ use cursor::Cursor;
 pub(crate) use execute::{Call, Ran};
 pub(crate) use habit::Habit;
 pub(crate) use loss::Purpose;
-pub(crate) use plan::{Plan, PlanCache, Source, SourcesInUse};
+pub(crate) use plan::{Plan, PlanCache, Source, SourcesInUse, digest};
 pub(crate) use portals::{MAX_KEPT_BYTES, Portal, Progress, cannot_be_run, too_much_kept};
 pub(crate) use prepared::{Prepared, needs_catalog};
 pub(crate) use savepoint::Savepoint;
@@ -72,8 +72,10 @@ pub(crate) trait Caller {
     /// asks for this before a step that it could not undo.
     async fn confirm(&mut self) -> Result<()>;
 
-    /// The running query has a plan that holds, and has done nothing yet.
-    fn note_plan(&mut self) {}
+    /// The running query has a plan that holds, and has done nothing yet. An error keeps it from running.
+    fn admit_plan(&mut self, _: &Plan) -> Result<()> {
+        Ok(())
+    }
 
     /// The running statement has changed something that no rollback restores. A caller that takes
     /// back the statement's replies must pass this to [`Runner::undo`].

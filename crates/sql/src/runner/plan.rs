@@ -293,7 +293,7 @@ fn shape(prepared: &baton_query::Prepared) -> u64 {
     narrowed.fold(shape, |shape, (at, it)| digest(&(shape, at, it.typmod, it.domain)))
 }
 
-fn digest(value: &impl serde::Serialize) -> u64 {
+pub(crate) fn digest(value: &impl serde::Serialize) -> u64 {
     let mut encoded = Vec::new();
     baton_wire::encode(value, &mut encoded);
     let digest = ring::digest::digest(&ring::digest::SHA256, &encoded);

@@ -13,7 +13,7 @@ use crate::settings::Values;
 /// All that [`Consulted::Session`] stands for.
 const SETTINGS: [&str; 2] = ["TimeZone", "IntervalStyle"];
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct LiteralReading {
     settings: [String; 2],
     /// What `'now'` and `'today'` go by, if there is such a literal.

@@ -51,7 +51,7 @@ struct Definition<'a> {
     result_type: u64,
 }
 
-/// What a statement's first plan has settled for all later ones. Level 2 sends only the reading, if there is
+/// What a statement's last plan has settled, beyond its text. Level 2 sends only the reading, if there is
 /// one. Level 3 sends all of it behind a zero, with which no reading begins.
 #[derive(Serialize, Deserialize)]
 struct Meaning<Reading = LiteralReading> {
@@ -138,6 +138,15 @@ impl PreparedStatements {
     fn note_change(&self, name: &[u8]) {
         if self.is_tracked.get() {
             self.changed.borrow_mut().insert(name.into());
+        }
+    }
+
+    /// Call this when a new plan has changed a statement's [`Meaning`].
+    pub(super) fn note_new_meaning(&self, prepared: &Prepared) {
+        let awake = self.awake.borrow();
+        let is_its = |name: &&[u8]| awake.get(name).is_some_and(|it| std::ptr::eq(&**it, prepared));
+        if let Some(name) = [&b""[..]].into_iter().chain(awake.names()).find(is_its) {
+            self.note_change(name);
         }
     }
 
@@ -254,13 +263,14 @@ impl Waking {
     }
 
     /// With another session's plan, which is checked before it is run, as any is. It must agree in all
-    /// that a plan hands on to the next.
-    fn without_planning(&self) -> Option<Prepared> {
+    /// that a plan hands on to the next, and be for the same role and search path, since it is described first.
+    fn without_planning(&self, env: &Environment) -> Option<Prepared> {
         let Meaning { reading, domains } = &self.meaning;
         Prepared::unchecked(self.source.clone()).filter(|prepared| {
             prepared.last_plan().is_none_or(|plan| {
                 prepared.types == self.types
                     && plan.result_type() == self.result_type
+                    && plan.dependencies.is_for(&env.session.settings.borrow().current.viewpoint)
                     && reading.is_none()
                     && (self.types.is_empty() || *domains == Some(prepared.domains()))
             })
@@ -274,7 +284,7 @@ impl Runner {
         let statements = &self.env.session.statements;
         let Some(encoded) = statements.dormant.borrow().get(name).cloned() else { return Ok(None) };
         let waking = Waking::parse(&self.env, name, &encoded)?;
-        let Some(prepared) = waking.without_planning() else { return Ok(Some(waking)) };
+        let Some(prepared) = waking.without_planning(&self.env) else { return Ok(Some(waking)) };
         statements.wake_as(name, prepared)?;
         Ok(None)
     }

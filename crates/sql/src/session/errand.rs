@@ -25,7 +25,7 @@ use super::batch::{Batch, Bound};
 use super::hindrance::{Hindrance, takes_prefaces};
 use super::output::Fields;
 use super::proxied::Stage;
-use crate::environment::Drawn;
+use crate::environment::{Drawn, Environment};
 use crate::runner::{Caller, Commit, Kept, Outcome, Stop};
 use crate::{Formats, Reply, Request, TransactionStatus};
 
@@ -50,13 +50,15 @@ pub(super) struct Order<'a> {
 }
 
 /// From level 3, an order may have this before it, behind a zero. No order's settings are empty.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Preface<'a> {
     /// A query string, which takes the place of the steps.
     #[serde(borrow)]
     pub string: Option<&'a str>,
     /// The reply is to end with [`Output::Used`].
     pub is_followed: bool,
+    /// If the session's queries are audited: each statement's [facts](Environment::audited_facts), as they were entered.
+    pub entered: Vec<Option<u64>>,
 }
 
 impl<'a> Order<'a> {
@@ -138,6 +140,14 @@ impl Batch {
         plans.fold(0, |digest, plan| digest.rotate_left(1) ^ plan.shape)
     }
 
+    fn audited_facts(&self, env: &Environment) -> Vec<Option<u64>> {
+        let facts = |it: &Bound| Some(env.audited_facts(it.plan.as_ref()?));
+        match env.audits_queries() && takes_prefaces(env) {
+            true => self.statements.iter().map(facts).collect(),
+            false => Vec::new(),
+        }
+    }
+
     /// For a whole transaction.
     fn is_block(&self) -> bool {
         self.statements.first().and_then(Bound::control).is_some()
@@ -185,12 +195,16 @@ impl Conversation<'_> {
         let size = params.map(|param| param.0.len()).chain(texts).sum::<usize>();
         let size = Some(size + order.settings.len()).filter(|&size| size <= MAX_REQUEST_BYTES)?;
         let mut encoded = Vec::with_capacity(size + 32 * order.steps.len());
-        order.encode(&Preface { string, is_followed }, &mut encoded);
+        let entered = batch.audited_facts(&self.runner.env);
+        order.encode(&Preface { string, is_followed, entered }, &mut encoded);
         Some(encoded.into())
     }
 
     async fn send_errand(&mut self, batch: &mut Batch, home: LifeId) -> Outcome {
         let env = &self.runner.env;
+        if env.audits_queries() && !Box::pin(self.check_plans(batch)).await? {
+            return Ok(());
+        }
         let plans =
             || batch.statements.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
         let writes = plans().any(|(_, plan)| plan.prepared.may_write());
@@ -292,9 +306,10 @@ impl Conversation<'_> {
                 _ => Ok(()),
             };
         }
+        // During a wait, another session may replace the plans that this one has just shared.
+        let batch = &mut Batch::read(runner, &self.link.requests);
         runner.block.forget_transaction();
         self.link.confirm().await.map_err(|_| Stop::Evicted)?;
-        let batch = &mut Batch::read(runner, &self.link.requests);
         if !batch.is_whole_transaction(|it| it.prepared.is_query()) {
             return Err(Stop::Close);
         }

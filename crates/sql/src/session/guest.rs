@@ -27,7 +27,9 @@ use super::output::{RowEncoder, fields_of};
 use super::parameters::decode;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
-use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Runner, Stop, Undo, needs_catalog};
+use crate::runner::{
+    Call, Caller, Commit, Outcome, Plan, Prepared, Runner, Stop, Undo, needs_catalog,
+};
 use crate::settings::Settings;
 use crate::{Format, TransactionStatus, huge};
 
@@ -91,7 +93,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             let local = &guest.local;
             local.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
             let is_sound = {
-                let errand = pin!(run(&guest, &lodge, preface, &order, errand));
+                let errand = pin!(run(&guest, &lodge, &preface, &order, errand));
                 let mut running = pin!(local.run(errand));
                 let mut seat = Some(seat);
                 loop {
@@ -119,7 +121,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
 async fn run(
     env: &Rc<Environment>,
     lodge: &RefCell<Lodge>,
-    preface: Preface<'_>,
+    preface: &Preface<'_>,
     order: &Order<'_>,
     mut errand: Errand,
 ) -> bool {
@@ -150,7 +152,7 @@ async fn run(
     }
 
     let runner = &Runner::new(env.clone());
-    let mut guest = Guest::new(runner, preface.string, order, errand.arrived);
+    let mut guest = Guest::new(runner, preface, order, &errand);
     let ran = env.supervise(pin!(guest.run(&mut errand))).await;
     let is_sound = ran.is_ok();
     env.show_no_errand();
@@ -205,6 +207,8 @@ struct Guest<'r, 'o> {
     runner: &'r Runner,
     string: Option<&'r str>,
     order: &'r Order<'o>,
+    entered: &'r [Option<u64>],
+    may_write: bool,
     arrived: Instant,
     /// The statement that it has got to.
     step: u8,
@@ -218,16 +222,18 @@ struct Guest<'r, 'o> {
 impl<'r, 'o> Guest<'r, 'o> {
     fn new(
         runner: &'r Runner,
-        string: Option<&'r str>,
+        preface: &'r Preface<'r>,
         order: &'r Order<'o>,
-        arrived: Instant,
+        errand: &Errand,
     ) -> Self {
         let (encoder, reply) = (RowEncoder::default(), Vec::with_capacity(256));
         Self {
             runner,
-            string,
+            string: preface.string,
             order,
-            arrived,
+            entered: &preface.entered,
+            may_write: errand.may_write(),
+            arrived: errand.arrived,
             step: 0,
             start_of_step: 0,
             encoder,
@@ -462,6 +468,14 @@ impl Caller for Guest<'_, '_> {
 
     async fn confirm(&mut self) -> Result<()> {
         self.runner.confirm().await
+    }
+
+    /// The origin has gone by another plan, which may never have held.
+    fn admit_plan(&mut self, plan: &Plan) -> Result<()> {
+        let entered = self.entered.get(usize::from(self.step)).copied().flatten();
+        let is_foreseen = (self.may_write || !plan.prepared.may_write())
+            && entered.is_none_or(|it| it == self.runner.env.audited_facts(plan));
+        if is_foreseen { Ok(()) } else { Err(unfit("a plan that its own node didn't foresee")) }
     }
 
     fn note_undo(&mut self, _: &[u8], _: Undo) {}

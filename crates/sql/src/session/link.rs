@@ -12,7 +12,7 @@ use baton_host::Keepalive;
 use baton_query::Column;
 use baton_syntax::Copy;
 use baton_transactions::Transaction;
-use baton_values::{Result, Value};
+use baton_values::{Result, SqlError, Value};
 use bytes::Bytes;
 use futures::future::{Either, OptionFuture, select};
 
@@ -20,7 +20,7 @@ use super::output::{FLUSH_BYTES, RowEncoder, Sink, describe_columns, encode_huge
 use super::proxied::{Notes, Sequel, Stage};
 use super::replies::{Position, Replies, Retraction};
 use crate::engine::Signal;
-use crate::runner::{Caller, Commit, Outcome, Progress, Purpose, Ran, Runner, Undo};
+use crate::runner::{Caller, Commit, Outcome, Plan, Progress, Purpose, Ran, Runner, Stop, Undo};
 use crate::settings::{KNOWN, Values};
 use crate::{
     Client, Disconnected, Format, Reply, Request, Requests, TransactionStatus, copy, huge,
@@ -35,6 +35,8 @@ pub(crate) struct Link<'c> {
     /// Where the replies begin to a `Bind` that has left the check of its plan to the `Execute` behind it.
     pub(super) unchecked_bind: Option<usize>,
     pub(super) replies: Replies<NamedUndo>,
+    /// The last statement's notices that are still in the buffer.
+    buffered_notices: Vec<(&'static str, SqlError)>,
     /// Where the running statement's rows go.
     pub(super) sink: Sink,
     encoder: RowEncoder,
@@ -76,6 +78,7 @@ impl<'c> Link<'c> {
             requests: Requests::default(),
             unchecked_bind: None,
             replies: Replies::new(),
+            buffered_notices: Vec::new(),
             sink: Sink::simple(),
             encoder: RowEncoder::default(),
             keepalive: None,
@@ -113,6 +116,7 @@ impl<'c> Link<'c> {
         self.flush_if_full().await?;
         let at = self.position();
         self.replies.withheld.begin_statement(at);
+        self.buffered_notices.clear();
         Ok(())
     }
 
@@ -180,13 +184,18 @@ impl<'c> Link<'c> {
         confirmed
     }
 
-    /// Commits an implicit transaction. If that fails, its last statement's replies are taken back.
+    /// Commits an implicit transaction. If that fails, its last statement's replies are taken back,
+    /// and its notices wait for the error.
     pub(super) async fn commit_implicit(&mut self) -> Outcome {
         let committed = self.runner.block.commit(self).await;
         let now = self.position();
         if committed.is_err()
             && let Some(retraction) = self.replies.withheld.take_back_last_statement(now)
         {
+            if matches!(&committed, Err(Stop::Error(error)) if !error.is_trouble_of_cluster()) {
+                let notices = &mut self.runner.env.local.notices.borrow_mut();
+                notices.splice(..0, self.buffered_notices.drain(..));
+            }
             self.retract(retraction);
         }
         committed
@@ -228,6 +237,7 @@ impl<'c> Link<'c> {
         }
         self.confirm().await?;
         self.replies.withheld.note_flush();
+        self.buffered_notices.clear();
         self.watch_client();
         if self.notes.is_some() {
             self.append_note();
@@ -311,6 +321,7 @@ impl<'c> Link<'c> {
     pub(super) fn send_notices(&mut self) {
         for (severity, notice) in self.runner.env.local.notices.borrow_mut().drain(..) {
             self.client.reply(Reply::Notice { severity, notice: &notice });
+            self.buffered_notices.push((severity, notice));
         }
     }
 
@@ -369,8 +380,9 @@ impl Caller for Link<'_> {
         self.keep_or_take_back(confirmed)
     }
 
-    fn note_plan(&mut self) {
+    fn admit_plan(&mut self, _: &Plan) -> Result<()> {
         self.unchecked_bind = None;
+        Ok(())
     }
 
     fn note_undo(&mut self, name: &[u8], undo: Undo) {

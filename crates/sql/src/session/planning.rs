@@ -34,6 +34,23 @@ impl Conversation<'_> {
         Ok(is_planned)
     }
 
+    /// Replaces a whole transaction's guessed plans by ones that hold for this session, and says whether it may
+    /// still travel. A query string's have just been made.
+    pub(super) async fn check_plans(&self, batch: &mut Batch) -> Outcome<bool> {
+        let env = &self.runner.env;
+        if batch.string.is_some() {
+            return Ok(true);
+        }
+        let checking = async {
+            for bound in batch.statements.iter_mut().filter(|it| it.plan.is_some()) {
+                let _locks = env.transaction().lock_briefly();
+                bound.plan = Some(bound.prepared.plan(env).await?);
+            }
+            Ok(())
+        };
+        Ok(self.try_to_plan(checking).await? && batch.leave(env).is_ok())
+    }
+
     /// Some drivers put the values into the text of each `Parse`, and so never send the same text twice.
     pub(super) async fn plan_new_texts(&self, batch: Batch) -> Outcome<Batch> {
         let (env, requests) = (&self.runner.env, &self.link.requests);

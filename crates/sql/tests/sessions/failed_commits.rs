@@ -31,6 +31,15 @@ async fn before_failure(session: &mut Connection, is_simple: bool, last: &str) -
 }
 
 #[test]
+fn its_notices_still_come() {
+    story(async |session, is_simple| {
+        let last = "DO $$ BEGIN RAISE NOTICE 'one'; RAISE WARNING 'two'; END $$";
+        let heard = before_failure(session, is_simple, last).await;
+        assert_eq!(heard, "NOTICE:  00000, WARNING:  01000, ERROR:  23503");
+    });
+}
+
+#[test]
 fn a_held_cursor_stays_where_it_was() {
     story(async |session, is_simple| {
         for last in ["FETCH 3 held", "MOVE 3 held", "CLOSE held", "CLOSE ALL"] {
