@@ -93,6 +93,28 @@ fn shops_that_share_leaves_get_nodes_and_leaves_of_their_own_and_outlast_a_node(
 }
 
 #[test]
+fn a_dead_owners_shops_have_one_heir_at_once_so_their_leaves_stay_put() {
+    tell_against(&["territory-has-no-heir"], async |stage| {
+        let pool = &mut pool(stage).await;
+        // The survivors alone must have too many for a host, since a dead node's idle ones come late.
+        let _idle = join_all((0..150).map(|_| stage.client())).await;
+        sell(pool, &["sell"], millis(3000)).await;
+        let crash = async {
+            millis(100).await;
+            let before = counts(stage).await;
+            stage.nodes[0].machine.kill();
+            millis(500).await;
+            let blocks = |counts: &[[usize; 2]]| counts.iter().map(|it| it[0]).sum::<usize>();
+            let sent = blocks(&counts(stage).await) - blocks(&before[1..]);
+            assert!(sent < 50, "the survivors sent {sent} blocks");
+        };
+        let (some, more) = pool.split_at_mut(9);
+        let others = more.chunks_mut(9).take(2).map(|it| sell(it, &["sell"], millis(600)));
+        futures::join!(sell(some, &["sell"], crash), join_all(others));
+    });
+}
+
+#[test]
 fn a_call_whose_shop_nobody_foresaw_departs_for_its_territory() {
     tell(async |stage| {
         let pool = &mut pool(stage).await;

@@ -342,10 +342,15 @@ impl NodeState {
         routing.in_force(&routing.router().territories)?.owner_of_key(tree, key)
     }
 
-    /// That of a territory, unless its owner has died.
+    /// That of a territory, to its owner or a dead one's heir.
     pub(super) fn pull_of(&self, owner: LifeId) -> Option<Pull> {
-        let other_home = (owner != self.id).then_some(owner);
-        self.life.view().has(owner).then_some(Pull { rank: usize::MAX, other_home })
+        let view = self.life.view();
+        let home = match view.has(owner) {
+            true => owner,
+            false if baton_host::planted!("territory-has-no-heir") => return None,
+            false => self.errands.routing.territories().heir_of(owner, |it| view.has(it))?,
+        };
+        Some(Pull { rank: usize::MAX, other_home: (home != self.id).then_some(home) })
     }
 
     /// `None` if that is this node.

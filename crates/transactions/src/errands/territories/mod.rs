@@ -179,6 +179,14 @@ impl Territories {
         Some(self.borders.get(position(&self.borders, tenant))?.1)
     }
 
+    /// The living neighbour that runs a dead owner's tenants until the borders are drawn again. If each origin ran
+    /// them itself, all would soon be waiting for the leaves that they take from each other.
+    pub fn heir_of(&self, owner: LifeId, is_alive: impl Fn(LifeId) -> bool) -> Option<LifeId> {
+        let (below, above) =
+            self.borders.split_at(self.borders.iter().position(|it| it.1 == owner)?);
+        above.iter().chain(below.iter().rev()).map(|it| it.1).find(|&it| is_alive(it))
+    }
+
     /// That of the transaction's first write to a divided tree.
     pub fn owner_of_writes(&self, tenancy: &Tenancy) -> Option<LifeId> {
         let mut written = tenancy.uses.iter().filter(|it| it.2 != Access::Read);
