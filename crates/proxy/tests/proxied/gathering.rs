@@ -187,3 +187,19 @@ fn a_node_that_is_far_from_storage_loses_its_sessions_until_that_is_mended() {
         assert_eq!(shares(&mut clients).await, [4, 4, 4]);
     });
 }
+
+#[test]
+fn a_host_that_is_slowed_just_after_its_trial_or_later_loses_its_sessions() {
+    for after in [2000, 5000] {
+        tell(async move |stage| {
+            let mut clients = neighbours(stage).await;
+            keep_busy(&mut clients, (add, 2), millis(after)).await;
+            let gathered = shares(&mut clients).await;
+            let host = gathered.iter().position(|&it| it == CLIENTS).expect("they have gathered");
+            let link = stage.nodes[host].machine.link_to(stage.cluster.storage);
+            link.set_delay(baton_simhost::Delay::exactly_micros(20_000));
+            keep_busy(&mut clients, (add, 2), millis(12_000)).await;
+            assert_eq!(shares(&mut clients).await[host], 0);
+        });
+    }
+}

@@ -29,12 +29,16 @@ const TOO_MANY_MISSES: f32 = 0.5;
 
 /// Nor if so many exchanges can't leave their nodes, for each transaction.
 const TOO_ANCHORED: f32 = 0.5;
-/// Spread work takes about twice the processor time. So a host is a long shot if that fills so many nodes.
-const LONG_SHOT: f32 = 2.0;
+/// Spread work takes about twice the processor time, and more if it trades blocks. So a host is a long shot if
+/// that fills so many nodes.
+const LONG_SHOT: (f32, f32) = (2.0, 2.25);
 /// So is spreading, unless the host has this many transactions waiting for each that it works on.
 const OVERLOADED: f32 = 4.0;
 /// A spread load is bound by its hot rows if this share of its waits is for locks.
 const CONTENDED: f32 = 0.1;
+/// It is bound by its blocks if each transaction takes so many from other nodes. Those are mostly written ones, which
+/// a warm cluster trades as much as a cold one.
+const TRADING: f32 = 2.0;
 /// Divided work still shares much if this share of its other waits is for blocks and answers. That is
 /// measured this long after it was divided, when most posts have ended.
 const STILL_SHARING: f32 = 0.25;
@@ -132,6 +136,10 @@ impl Flow {
         self.each(self.waits) < other.each(other.waits)
     }
 
+    fn trades_blocks(&self) -> bool {
+        self.each(self.received) >= TRADING
+    }
+
     fn is_far_from_storage(&self, least: f32) -> bool {
         self.each(self.for_storage) > (CONGESTED.0 * least).max(least + CONGESTED.1)
     }
@@ -146,9 +154,12 @@ impl Verdict {
         self.at + rest.min(LONGEST_REST)
     }
 
-    /// Whether it was a host's win over a cold cluster, and no hot rows account for that.
+    /// Whether it was a host's win over a cold cluster, and neither hot rows nor traded blocks account for that.
+    /// The backlog that the loser has left overloads a rightful winner too, and a trial would add to it.
     fn is_doubtful(&self) -> bool {
-        !self.is_fair && self.failures == 0 && self.loser.for_rows < CONTENDED * self.loser.waits
+        let Self { loser, .. } = self;
+        let is_explained = loser.for_rows >= CONTENDED * loser.waits || loser.trades_blocks();
+        !self.is_fair && self.failures == 0 && !is_explained
     }
 
     fn holds_for(&self, now: Instant, flow: &Flow) -> bool {
@@ -329,7 +340,13 @@ impl Gathering {
             && !is_unproven
             && let Some(verdict) = &mut self.verdict
         {
-            return verdict.winner = all;
+            // A host that has been slowed since its win would otherwise pass for the load that it won with.
+            let is_slowed = self.host.is_some()
+                && self.least_for_storage.is_some_and(|it| all.is_far_from_storage(it));
+            if !is_slowed {
+                verdict.winner = all;
+            }
+            return;
         }
         let is_settled =
             !is_unproven && self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
@@ -369,10 +386,11 @@ impl Gathering {
             all.work < AT_EASE * workers
                 || now >= since + DIVIDING && shared > STILL_SHARING * (all.waits - all.for_rows)
         });
+        let long_shot = if all.trades_blocks() { LONG_SHOT.1 } else { LONG_SHOT.0 };
         (sharing > SHARING
             && may_gain
             && all.work * (1.0 - sharing).max(0.25) < TOO_MUCH_WORK * workers
-            && (all.work < LONG_SHOT * workers || self.has_lasted(now))
+            && (all.work < long_shot * workers || self.has_lasted(now))
             && all.misses <= TOO_MANY_MISSES * all.received
             && !self.is_anchored(all, own))
         .then_some(host)

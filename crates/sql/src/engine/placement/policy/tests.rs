@@ -147,6 +147,28 @@ fn an_overloaded_host_that_has_only_beaten_a_cold_cluster_is_tried_at_once_unles
 }
 
 #[test]
+fn a_host_drains_the_backlog_of_a_cluster_that_traded_blocks_before_it_is_tried() {
+    let trading = Flow { received: 8.0 * sharing().transactions, ..sharing() };
+    let draining = flow(4800.0, 1.0, 9.0, 0.0);
+    for (after, stays) in [(flow(4200.0, 0.8, 3.0, 0.0), true), (draining, false)] {
+        let mut cluster = Cluster::new(trading, draining);
+        cluster.run(400);
+        assert_eq!(cluster.run(4000), 1.0);
+        cluster.gathered = after;
+        assert_eq!(cluster.run(15_000) == 1.0, stays);
+    }
+}
+
+#[test]
+fn work_that_trades_blocks_is_tried_at_once_though_it_fills_a_little_over_two_nodes() {
+    let is_tried = |busy, blocks: f32| {
+        let spread = Flow { received: blocks * 4000.0, ..flow(4000.0, busy, 10.0, 0.6) };
+        Cluster::new(spread, with_room()).run(1000) > 0.0
+    };
+    assert_eq!([is_tried(2.1, 8.0), is_tried(2.1, 0.3), is_tried(2.6, 8.0)], [true, false, false]);
+}
+
+#[test]
 fn a_load_that_overloads_the_host_after_a_lull_is_not_judged_by_the_last() {
     let gathered = flow(6000.0, 1.0, 9.0, 0.0);
     let mut cluster = Cluster::new(Flow { for_rows: 30.0, ..sharing() }, gathered);
