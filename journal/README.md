@@ -98,6 +98,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [Gathering sessions on one node](gathering.md)
 - [A warm successor](warm-successor.md)
+- [The applications' pauses](application-pauses.md)
 - [Making three full nodes faster than one](territories.md)
 - [Showing the hottest rows and blocks](hot-spots.md)
 
@@ -202,7 +203,9 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
 - [Readers walk through a bulk load that they cannot see](bugs/readers-walk-a-bulk-load.md)
 - [A spared node with direct clients still slows the others at times](bugs/spared-node-still-slows-the-others.md)
-- [A slow host keeps its sessions](bugs/slow-host-keeps-its-sessions.md)
+- [A dead owner's tenants ran on every node](bugs/dead-owners-tenants-run-everywhere.md)
+- [Trials left a backlog that passed for the pause](bugs/trials-leave-a-backlog.md)
+- [A post can wait 64 ms for its leaf](bugs/post-waits-for-a-kept-leaf.md)
 - [A node's stuck worker can delay another node's writer twice](bugs/stuck-worker-delays-a-writer-twice.md)
 - [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
 - [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)

@@ -96,4 +96,4 @@ On six small nodes with 360 connections, 40 ms were added to all that one node s
 
 The longest wait after the kill was 98, 98 and 76 ms, against 0.8.0's 264, 132 and 85 at a lower rate. So the pause is no longer worse, and three runs don't show it to be better.
 
-Ferrowing's direct pipelines made 26.4 to 27.4 thousand with 64 connections, against 21.8 to 26.1. Two of those three runs had a wait of 71 ms with no fault, where 0.8.0's longest was 18. That was not traced.
+Ferrowing's direct pipelines made 26.4 to 27.4 thousand with 64 connections, against 21.8 to 26.1. Two of those three runs had a wait of 71 ms with no fault, where 0.8.0's longest was 18. [0.8.0 has such waits too](bugs/post-waits-for-a-kept-leaf.md).

@@ -87,7 +87,7 @@ The same program then ran once more in each shape, on a quiet machine.
 | `ledger` | 5,000 | 65 ms | |
 | `checkout` | 4,200 | **1,321 ms** | |
 
-The applications' ceilings with six threads were not measured, and the machine was briefly starved during one of their runs. **`checkout`'s wait was not traced.** In a later run on a crowded machine its sessions stayed spread, and 0.8.0's spread nodes made only 2,600 a second.
+The applications' ceilings with six threads were not measured, and the machine was briefly starved during one of their runs. `checkout`'s wait was [traced later](application-pauses.md), to a backlog from before the kill. In a later run on a crowded machine its sessions stayed spread, and 0.8.0's spread nodes made only 2,600 a second.
 
 Flat out, the function made 26.0 and 26.3 thousand a second, against 0.8.0's 27.6 and 27.7. With `--spread-sessions` it made 27.3 and 27.8, so the policy's choice costs the 5%.
 

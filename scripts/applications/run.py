@@ -39,6 +39,8 @@ class Result:
     rises: Counters
     # In milliseconds, the shortest first. They are kept only at a fixed rate, or from a kill on.
     waits: list[float]
+    # The longest in the second before a kill. A backlog from then is part of `waits` too.
+    before_kill: float | None
 
     def cell(self, base: "Result | None") -> str:
         text = f"{self.rate:6.0f}"
@@ -47,6 +49,8 @@ class Result:
         if self.waits:
             p99, longest = self.waits[len(self.waits) * 99 // 100], self.waits[-1]
             text += f" [p99 {p99:.0f} ms, longest {longest:.0f}]"
+        if self.before_kill is not None:
+            text += f" [{self.before_kill:.0f} before the kill]"
         return text
 
     def details(self) -> str:
@@ -92,16 +96,15 @@ def rate_of(output: str) -> float:
     return sum(length * tps for length, tps in counted) / sum(length for length, _ in counted)
 
 
-def take_waits(folder: Path, since: float) -> list[float]:
-    """pgbench counts each from when the transaction was due."""
+def take_waits(folder: Path) -> list[tuple[float, float]]:
+    """When each transaction ended, and its wait, which pgbench counts from when it was due."""
     waits = []
     for path in folder.glob("waits*"):
         for line in path.read_text().splitlines():
             _, _, micros, _, second, fraction, *_ = line.split()
-            if int(second) + int(fraction) / 1e6 >= since:
-                waits.append(int(micros) / 1000)
+            waits.append((int(second) + int(fraction) / 1e6, int(micros) / 1000))
         path.unlink()
-    return sorted(waits)
+    return waits
 
 
 def with_quoted_values(script: Path, folder: Path) -> Path:
@@ -158,7 +161,10 @@ def measure(servers: Servers, target: str, folder: Path, options: argparse.Names
     for client, output in zip(clients, outputs, strict=True):
         if client.returncode:
             raise Failure(output[-1500:])
-    return Result(sum(map(rate_of, outputs)), rises, take_waits(servers.folder, since))
+    ends = take_waits(servers.folder)
+    waits = sorted(wait for end, wait in ends if end >= since)
+    before = max((wait for end, wait in ends if killed and since - 1 <= end < since), default=None)
+    return Result(sum(map(rate_of, outputs)), rises, waits, before)
 
 
 def check(port: int, folder: Path) -> None:
