@@ -18,35 +18,36 @@ fn the_promises_hold_while_sessions_leave_a_slow_node() {
     slow_each_down(NODES, 0..6);
 }
 
-#[baton_bugs::open_bug("slow-host-keeps-its-sessions", "still waiting after 15s")]
 #[test]
 fn sessions_leave_a_slow_host_too() {
     slow_each_down(3, 0..3);
 }
 
-/// Each seed is also the node that is slowed.
+/// Each seed is also the node that is slowed, unless another is the host of all readers by then.
 fn slow_each_down(nodes: usize, seeds: std::ops::Range<u64>) {
     for seed in seeds {
         let scenario =
             Scenario { proxies: 1, clients: 12, ..Scenario::story(Stack::Sql, nodes, seed) };
         tell_once(scenario, async move |stage| {
-            let (slow, is_over) = (seed as usize, Cell::new(false));
-            let on_the_slow_node = Cell::new(0);
+            let (readers, is_over) = (vec![Cell::new(0); nodes], Cell::new(false));
             let read = async || {
                 let mut session = sql::connect(stage, Some(nodes)).await;
                 session.patience = Duration::from_secs(5);
                 let query = Query::new("SELECT baton_node_id(), count(*) FROM kept");
-                let mut was_there = false;
+                let mut last = None;
                 while !is_over.get() {
                     let rows = session.query(&query, &[]).await.unwrap();
-                    let is_there = rows[0][0] == (slow + 1).to_string();
-                    on_the_slow_node.update(|it| it + i32::from(is_there) - i32::from(was_there));
-                    was_there = is_there;
+                    let here = &readers[rows[0][0].parse::<usize>().unwrap() - 1];
+                    here.update(|it| it + 1);
+                    last.replace(here).inspect(|left| left.update(|it| it - 1));
                     millis(40).await;
                 }
             };
             let slow_down = async {
                 millis(1000).await;
+                let slow = readers.iter().position(|it| it.get() == 3 * nodes);
+                let slow = slow.unwrap_or(seed as usize);
+                let on_the_slow_node = &readers[slow];
                 assert!(on_the_slow_node.get() > 0);
                 let link = stage.machine(slow).link_to(stage.storage);
                 link.set_delay(Delay::micros(15_000, 25_000));
