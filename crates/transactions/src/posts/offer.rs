@@ -20,6 +20,7 @@ use crate::locks::mode::Mode;
 use crate::marks::Aim;
 use crate::row::request::{Base, Edit, Expects, Request};
 use crate::row::requester::Requester;
+use crate::row::sharing::can_be_grouped;
 use crate::{Addition, Error, Found, Refusal, Result, Sight, Statement, Wait, Xid};
 
 /// An addition that waits for one open addition looks again this often, since any other may decide it.
@@ -138,7 +139,10 @@ impl Offer<'_> {
         baton_host::observe!("written-at", Level::THIRD.0.into());
         Ok(match self.post(target, Posted::AddInTurn(self.addition.clone(), pass)).await? {
             None => InTurn::InDoubt,
-            Some(Applied { remark: Some(Remark::Lock(xid, mode)), .. }) => {
+            // Nobody waits for a group, and only a visit can tell its members.
+            Some(Applied { remark: Some(Remark::Lock(xid, mode)), .. })
+                if !can_be_grouped(mode) =>
+            {
                 InTurn::Behind(xid, mode)
             }
             Some(applied) if applied.leaves.is_empty() => InTurn::NotMade,

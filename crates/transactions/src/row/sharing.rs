@@ -19,7 +19,7 @@ use crate::row::requester::Requester;
 use crate::session::SessionId;
 use crate::{Error, Isolation, Result, RowLock, Transaction, Wait, Xid};
 
-fn can_be_grouped(mode: Mode) -> bool {
+pub(crate) fn can_be_grouped(mode: Mode) -> bool {
     mode == RowLock::KeyShare.into() || mode == RowLock::Share.into()
 }
 

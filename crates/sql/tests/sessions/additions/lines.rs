@@ -73,6 +73,30 @@ fn each_is_made_once_whichever_node_dies_and_no_locker_meets_a_deadlock() {
     assert!(holders_that_died > 0);
 }
 
+/// A node's sharers stand in the cell as one group, which may have the adder among its members.
+#[test]
+fn a_sharers_addition_waits_only_for_the_other_sharers() {
+    const SHARE: &str = "BEGIN; SELECT FROM account WHERE id = 1 FOR SHARE";
+    let story = async || {
+        let (nodes, mut keeper) = open_bank(3).await;
+        keeper.run("ALTER TABLE account ALTER wide SET (reservable = true)").await;
+        for (own, others) in (0..3).flat_map(|own| (0..3).map(move |others| (own, others))) {
+            make_hot(&mut join_all(nodes.iter().map(Node::connect)).await, || vec![query(ADD)])
+                .await;
+            let (mut adder, mut other) =
+                (nodes[own].connect().await, nodes[others].connect().await);
+            other.run(SHARE).await;
+            adder.run(&format!("SET lock_timeout = '3s'; {SHARE}")).await;
+            adder.start_waiting(ADD).await;
+            other.run("COMMIT").await;
+            assert_eq!(adder.answer().await, "UPDATE 1", "on {own}, beside {others}");
+            adder.run("COMMIT").await;
+        }
+        assert!(times_reached(POSTED_IN_TURN) > 0);
+    };
+    baton_simhost::run_with(Config::new(1), story());
+}
+
 /// The longest wait of 800 clients on eight nodes that add to one row, which is locked for a moment now and then.
 async fn longest_wait_beside_a_locker() -> Duration {
     let (nodes, mut keeper) = open_bank(8).await;
