@@ -169,6 +169,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [What became of the narrowed promises](narrowed-promises.md)
 - [Changed tests, checked by a model that wrote none of them](changed-tests.md)
 - [The audit of 0.7.0](audit-of-0.7.0.md)
+- [The audit of 0.9.0](audit-of-0.9.0.md)
 
 ## Attacks on new mechanisms
 
