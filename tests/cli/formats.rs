@@ -2,7 +2,7 @@
 //! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
 //! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, that
 //! of a20f037 (0.5.0) `format-6/`, that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`, that of
-//! 59c682ee `release-0.7.0/`, that of efba5669 `release-0.8.0/`, and that of f65e13e5 `release-0.9.0/`.
+//! 59c682ee `release-0.7.0/`, that of efba5669 `release-0.8.0/`, and that of bd915c7a `release-0.9.0/`.
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
