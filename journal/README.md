@@ -17,7 +17,8 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [What the repairs after 0.7.0 cost](cost-of-the-second-repairs.md)
 - [Two deaths, and a long dead log, at 16 nodes](pauses-after-the-repairs.md)
 - [What the splits and the first hot-row changes cost](cost-of-the-splits.md)
-- [0.7.0 against earlier releases](against-earlier-releases.md)
+- [The figures of 0.7.0 and 0.8.0](figures-of-0.7.0.md)
+- [0.9.0 and 0.7.0 against earlier releases](against-earlier-releases.md)
 - [Scaling out over a slow network](scale-out.md)
 - [What skew cost on sixteen machines](skew.md)
 - [Two terabytes](two-terabytes.md)

@@ -38,7 +38,7 @@ Storage's time for a pipeline rose too, by 30 to 43%. A search over the commits 
 
 ## Against PostgreSQL
 
-[The manual](../docs/performance.md#one-machine) has the ranges. These are the three rounds, in thousands a second, with the clients in brackets. The first was disturbed.
+[The manual of the time](figures-of-0.7.0.md#one-machine) has the ranges. These are the three rounds, in thousands a second, with the clients in brackets. The first was disturbed.
 
 | | Baton | PostgreSQL 18.6 |
 | --- | --- | --- |
@@ -52,5 +52,5 @@ Storage's time for a pipeline rose too, by 30 to 43%. A search over the commits 
 
 ## The pause on sixteen nodes
 
-The manual's table replaces one from `afb27af`, at 20,700 a second, in which survivors waited 97 (215) ms through ten kills, 143 (239) through eight double kills and 313 (415) through eight freezes. The new ten kills gave 189 (753), on a machine that waited
+That manual's table replaced one from `afb27af`, at 20,700 a second, in which survivors waited 97 (215) ms through ten kills, 143 (239) through eight double kills and 313 (415) through eight freezes. The new ten kills gave 189 (753), on a machine that waited
 for its host a quarter as long as it ran. The two did not take turns, so that neither shows nor rules out a longer pause.

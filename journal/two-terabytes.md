@@ -144,7 +144,7 @@ These were changed beforehand or as a result, and **none was timed by itself:**
 
 ## Three copies at the full size
 
-[The manual](../docs/performance.md#two-terabytes) has the results. The binary was an earlier form of `30ea61a5`, without LTO, from before that commit was rebased. So it had all the changes on this page, and lacked the others that came in between, such as the later cuts in processor time.
+[The figures of 0.7.0](figures-of-0.7.0.md#two-terabytes) have the results. The binary was an earlier form of `30ea61a5`, without LTO, from before that commit was rebased. So it had all the changes on this page, and lacked the others that came in between, such as the later cuts in processor time.
 The four clients had 4 cores each. Generating took 68 s on the median server, and 106 s on the slowest. The books took 6 minutes.
 
 **Three copies cost little.** Flat out, the cluster made 65,700 a second after 150 s from cold, against the 40,000 to 50,000 that we expected without [lone reads](lone-reads.md). One copy had made 68,600 to 76,400, on other machines and with warmer caches.
