@@ -1,13 +1,13 @@
-# Open: a simulated client waits 8 s on a node that has crashed
+# The simulated network never repeated a call
 
-**Found by:** the simulator's `upgrade` workload with the fresh seed 9400015, alone among 60.
+**Found by:** the simulator's `upgrade` workload with the fresh seed 9400015, at fe6e0b84.
 
 **Cases:** None.
 
-**How it shows:** The check of availability fails. A direct client sent a request just as its node crashed, and got nothing until its own patience of 8 s ended. The node was serving again 0.1 s later, and the other clients went on.
+**How it showed:** The check of availability failed. A client got nothing until its own patience of 8 s ended, though its node was serving again at once.
 
-**Cause:** Not traced. If that crash cut the power after the request had arrived, nothing would reset the connection, and the checker would be wrong to count that wait.
+**Cause:** The client was connecting. Its node's machine accepted the call, and lost its power before that answer had left. A real kernel repeats its `SYN` after a second. The simulated one sent keepalives only on open connections. So neither Baton nor the checker was at fault.
 
-**Fix:** Open.
+**Fix:** Those keepalives also repeat a call whose other end is gone. The checker is unchanged.
 
-**Test:** None.
+**Test:** `a_call_whose_answer_is_lost_with_the_power_is_repeated` in `crates/simhost/tests/faults.rs`.

@@ -169,7 +169,7 @@ impl Machine {
         }
     }
 
-    /// Probes each of its open connections, so that those which the other end has lost are reset.
+    /// Probes each of its open connections, and repeats its calls, so that those which the other end has lost are reset.
     pub fn send_keepalives(self) {
         world::with(|world| world.send_keepalives(self));
     }

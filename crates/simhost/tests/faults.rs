@@ -88,6 +88,25 @@ fn a_kill_closes_connections_and_a_power_cut_is_silent() {
 }
 
 #[test]
+fn a_call_whose_answer_is_lost_with_the_power_is_repeated() {
+    let is_repeated = async || {
+        let (server, _) = echo_server().await;
+        let back = server.link_to(Machine::current());
+        back.hold();
+        let mut call = std::pin::pin!(host::connect(server.address(7)));
+        assert!(host::timeout(SECOND, &mut call).await.is_err());
+        server.cut_power();
+        server.start(2, echo());
+        back.heal();
+        let is_lost = host::timeout(SECOND, &mut call).await.is_err();
+        Machine::current().send_keepalives();
+        assert!(!is_lost || host::timeout(SECOND, call).await.is_ok(), "it is still waiting");
+        is_lost
+    };
+    assert!((0..8).filter(|&seed| run(seed, is_repeated())).count() > 0);
+}
+
+#[test]
 fn a_cut_loses_datagrams_and_a_hold_keeps_them() {
     run(1, async {
         let socket = host::bind_udp("127.0.0.1:0".parse().unwrap()).unwrap();

@@ -242,8 +242,12 @@ impl World {
 
     pub fn send_keepalives(&mut self, machine: Machine) {
         for id in (0..self.network.ends.len()).map(EndId) {
-            if self.end(id).machine == machine && self.end(id).state == State::Open {
-                self.send(id, Segment::Data(0));
+            match (self.end(id).state, self.end(id.other()).state) {
+                _ if self.end(id).machine != machine => {}
+                (State::Open, _) => self.send(id, Segment::Data(0)),
+                // The answer to its call may have been lost with the other machine's power.
+                (State::Opening, State::Closed) if id.0 % 2 == 0 => self.send(id, Segment::Open),
+                _ => {}
             }
         }
     }
