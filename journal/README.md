@@ -190,7 +190,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 
 ## Open bugs
 
-These are the files of the [known issues](../docs/known-issues.md). Some are mostly fixed, and say what is left. The files `bugs/leads-*.md` list suspicions that nobody has followed up, and `bugs/wait-at-a-crash-outlasts-the-faults.md` a simulated wait that may be the checker's fault.
+These are the files of the [known issues](../docs/known-issues.md). Some are mostly fixed, and say what is left. The files `bugs/leads-*.md` list suspicions that nobody has followed up.
 
 - [The ID of an attempt that failed early passes to another transaction](bugs/unused-next-id-passes-on.md)
 - [A copy of a server's folder wrote into the original's archive](bugs/copy-writes-into-the-archive.md)
@@ -204,11 +204,13 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [Hot blocks of a dead log that did not fit each cost a reading of it](bugs/unfitting-log-of-updates-stalls.md)
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
 - [Readers walk through a bulk load that they cannot see](bugs/readers-walk-a-bulk-load.md)
+- [The feed catches up slowly on a hot row that gets both additions and updates](bugs/slips-bar-all-shortcuts.md)
 - [A spared node with direct clients still slows the others at times](bugs/spared-node-still-slows-the-others.md)
 - [A dead owner's tenants ran on every node](bugs/dead-owners-tenants-run-everywhere.md)
 - [Trials left a backlog that passed for the pause](bugs/trials-leave-a-backlog.md)
 - [A post can wait 64 ms for its leaf](bugs/post-waits-for-a-kept-leaf.md)
 - [A node's stuck worker can delay another node's writer twice](bugs/stuck-worker-delays-a-writer-twice.md)
+- [A brief lock can delay a row's additions for over 2 s](bugs/locker-delays-a-line-of-additions.md)
 - [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
 - [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)
 - [One rotten block keeps a lagging mirror from voting](bugs/one-rotten-block-stops-a-lagging-mirror.md)

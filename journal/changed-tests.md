@@ -629,7 +629,7 @@ The test of spare connections now runs at the level before, where they still ser
 
 `a_look_up_waits_for_a_frozen_node_to_be_fenced` required `57P01` of a commit that lost, since only that code had occurred. Once the cheaper path had changed the timing, one round gave `40001`. There the node woke, read the waiting `baton_outcome` question, aborted the transaction as it must, and refused the commit before it had learnt of its eviction. Guarantee 7 allows both codes, so the test was wrong. It now accepts `40001` only in a run in which a question is shown to have aborted a running transaction, and otherwise still requires `57P01`. Its seeds, its timing and its check of the outcome are unchanged. Its second reader found that no round had to get `57P01` any more, so one now must. The mark is not tied to this transaction's ID.
 
-`laggards::they_master_nothing_and_run_nothing_until_they_have_recovered` is new, and failed on one of its three seeds after later commits. Its limit on each seed's time is now [an expected failure](bugs/spared-node-still-slows-the-others.md) of its own, so the passing test is weaker than it was: it holds only the median seed to that limit.
+`laggards::they_master_nothing_and_run_nothing_until_they_have_recovered` is new, and failed on one of its three seeds after later commits. Its limit on each seed's time became [an expected failure](bugs/spared-node-still-slows-the-others.md) of its own, and the passing test held only the median seed to that limit.
 
 ## Two cut-overs with `--accept-schema`
 
@@ -646,3 +646,16 @@ A slot now [waits for the operator](bugs/consumer-keeps-a-lost-commit.md) after 
 `a_column_that_is_never_filled_cannot_be_named` tries the same five forms on other columns, since those that it named [are null again](bugs/catalogs-say-what-is-not-so.md).
 
 A second reader found both as strict as before: a place or a database still has exactly one taker, and each form is still refused. *Read.*
+
+## A second reading of six changes
+
+The reader was a model that had written none of them.
+
+| Test | Verdict | Now |
+| --- | --- | --- |
+| `outcomes::a_look_up_waits_for_a_frozen_node_to_be_fenced` (4a481ad8) | As strict, since 767b88de has required a round with `57P01`. The mark needs no ID: each round is a run of its own, with one open transaction and one question. | Unchanged. |
+| The policy's `a_full_node_keeps_the_load...` (04ba2d0e) | Looser. The wait of 10 s is the policy's rule for a load of over two nodes, but any earlier time passed too, and no test had a full node win within 300 ms and keep its load. | It must gather at exactly 10.1 s. A new test has a load of 1.9 nodes gather within 300 ms. That verdict is tried again after 15 s, by design, where the old one stood for 30. |
+| The planted `errand-commits-for-a-dead-origin` (f1fdfe33) | Looser. With two defences in place, the story no longer failed if the check before the commit was lost. | It must also pass with only the other defence switched off. |
+| The placement sweep (0600827d, c2c0d8b0) | Looser. The added story forces a slow node, but has no random faults. | The first ten seeds must again reach both marks, and four of them reached the second at fe6e0b84. The other twenty still run. |
+| `laggards::they_master_nothing...` (767b88de) | Looser. | It holds its three seeds to the limit again. They pass only because the timing has moved, so the expected failure tries 76 others. |
+| The simulator's consumers and `stories/feed.rs` (96ea8c91) | The stories are as strict, for the new rule. The consumers were looser than described: they took a skip of lives in a *copy* of the database as cause for doubt in the original. | Only the original's mirrors count. |

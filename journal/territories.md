@@ -75,4 +75,4 @@ A profile of `parcels` on a busy machine gave 415 µs on one node and 1,100 on t
 
 The story `a_node_that_cannot_work_costs_the_others_under_a_second_once` failed for a while on five nodes, with waits of 130 and 382 ms. No advice and no errand had a part in it. Two pipelines waited for a stuck worker, and each in turn kept a leaf for its 64 ms. The writer behind them then got through, and later met the stuck worker itself.
 
-We first let the story accept two waits within one second (`499bbef0`), which made it weaker, and took that back. It passes again only because other changes have shifted its timing. **The cause is not mended.** A stuck worker's node still sends heartbeats, and a shorter linger for all [collapsed sixteen machines](placement.md#what-was-tried).
+We first let the story accept two waits within one second (`499bbef0`), which made it weaker, and took that back. It passes again only because other changes have shifted its timing, and [other seeds are expected to fail](bugs/stuck-worker-delays-a-writer-twice.md). **The cause is not mended.** A stuck worker's node still sends heartbeats, and a shorter linger for all [collapsed sixteen machines](placement.md#what-was-tried).

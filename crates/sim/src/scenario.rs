@@ -73,6 +73,8 @@ pub enum Workload {
     Successors,
     /// Consumers keep copies of the tables from the change feed, beside a workload that the seed draws.
     Published,
+    /// A node that is slow to answer under a steady load is spared, and stays slow through the faults.
+    Laggards,
 }
 
 /// The block servers that a database starts with.
@@ -131,6 +133,7 @@ pub struct Scenario {
     pub has_tenants: bool,
     pub sets_clocks: bool,
     pub shifts_sessions: bool,
+    pub has_laggard: bool,
     pub has_successors: bool,
     pub has_archive: bool,
     /// Once the faults have healed, storage's disks fill up under the clients, and are freed by SQL.
@@ -214,6 +217,7 @@ impl Scenario {
             has_tenants: false,
             sets_clocks: false,
             shifts_sessions: false,
+            has_laggard: false,
             has_successors: false,
             has_archive: false,
             fills_disks: false,
@@ -266,6 +270,7 @@ impl Scenario {
             has_tenants: false,
             sets_clocks: false,
             shifts_sessions: false,
+            has_laggard: false,
             has_successors: false,
             has_archive: false,
             fills_disks: false,
@@ -351,6 +356,15 @@ impl Scenario {
                 shifts_sessions: true,
                 nodes: self.nodes.clamp(3, 5),
                 clients: self.clients.max(16),
+                weather: Weather::Storm,
+                ..self.with_proxy_and_no_disaster()
+            },
+            Workload::Laggards => Self {
+                has_laggard: true,
+                has_tenants: self.hot_registers > 1,
+                nodes: self.nodes.clamp(3, 7),
+                clients: self.clients.max(16),
+                tiny_transaction_limits: true,
                 weather: Weather::Storm,
                 ..self.with_proxy_and_no_disaster()
             },

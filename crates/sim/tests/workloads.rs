@@ -17,7 +17,9 @@ fn passes(sweep: &Sweep) -> Summary {
 
 #[test]
 fn additions_keep_their_sums_and_bounds() {
-    all_pass(Stack::Sql, Workload::Additions, 12);
+    let marks =
+        passes(&Sweep { workload: Workload::Additions, ..Sweep::new(Stack::Sql, 0..12) }).marks;
+    assert!(marks.contains_key("addition: it is posted from its row's line"));
 }
 
 #[test]
@@ -114,11 +116,11 @@ fn the_cluster_keeps_its_promises_while_sessions_gather_and_leave_a_slow_node() 
     let marks = |seeds| {
         passes(&Sweep { workload: Workload::Placement, ..Sweep::new(Stack::Sql, seeds) }).marks
     };
-    let mut reached = marks(0..10);
-    assert!(reached.contains_key("placement: a host is tried"));
-    // Few seeds come to this. Each seed of the story in `placement.rs` must.
-    reached.extend(marks(10..30));
-    assert!(reached.contains_key("placement: a slow node loses weight"));
+    let reached = marks(0..10);
+    for mark in ["placement: a host is tried", "placement: a slow node loses weight"] {
+        assert!(reached.contains_key(mark), "{mark} was not reached");
+    }
+    marks(10..30);
 }
 
 #[test]
@@ -127,6 +129,28 @@ fn the_cluster_keeps_its_promises_while_tenants_have_territories() {
         passes(&Sweep { workload: Workload::Tenants, ..Sweep::new(Stack::Sql, 0..12) }).marks;
     for mark in ["territories: the work is divided", "tree-cut-ahead-of-inserts"] {
         assert!(marks.contains_key(mark), "{mark} was not reached");
+    }
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_while_a_laggard_is_spared() {
+    let marks =
+        passes(&Sweep { workload: Workload::Laggards, ..Sweep::new(Stack::Sql, 0..10) }).marks;
+    assert!(marks.contains_key("placement: a laggard is spared"));
+}
+
+#[test]
+fn work_that_is_given_to_the_dead_or_the_spared_is_noticed() {
+    for (workload, bug, rule) in [
+        (Workload::Tenants, "rule-32-dead-owner-keeps-its-territory", 32),
+        (Workload::Laggards, "laggard-keeps-its-homes", 33),
+    ] {
+        let is_caught = (0..30).any(|seed| {
+            let bug = Some(bug.to_owned());
+            let sweep = Sweep { workload, bug, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+            sweep.run(|_, _, _| {}).failures.values().any(|it| it.checker == Checker::Rule(rule))
+        });
+        assert!(is_caught, "{bug} went unnoticed");
     }
 }
 

@@ -19,6 +19,9 @@
 //! | `lock` | life, block, mode | A node's lock is now none (0), shared (1) or exclusive (2). |
 //! | `change` | life, block, version, log end | A node has logged a change. |
 //! | `block-leaves` | life, block, version | A node has sent a block to another. |
+//! | `spares` | life, laggards | A member has been told to spare those. |
+//! | `plans-among` | life, members | The planner's view, for the plan that follows. |
+//! | `homes`, `territories` | life, owners | The planner gives out those. |
 //! | `request-given-up` | process ID, secret, three lives | A proxy says that those have died under a request. |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -100,6 +103,29 @@ impl View {
     }
 }
 
+/// What a member knows when it plans.
+#[derive(Default)]
+struct Planner {
+    members: Vec<u64>,
+    spared: Vec<u64>,
+}
+
+impl Planner {
+    fn check_homes(&self, homes: &[u64]) -> Verdict {
+        let has_choice = self.members.iter().any(|it| !self.spared.contains(it));
+        let laggard = homes.iter().find(|it| has_choice && self.spared.contains(it));
+        require!(Checker::Rule(33), laggard.is_none(), "spared life {laggard:?} is given work");
+        Ok(())
+    }
+
+    fn check_territories(&self, owners: &[u64]) -> Verdict {
+        let members = &self.members;
+        let with_one = members.iter().filter(|it| owners.contains(it)).count();
+        require!(Checker::Rule(32), with_one == owners.len(), "{owners:?} own among {members:?}");
+        self.check_homes(owners)
+    }
+}
+
 #[derive(Default)]
 struct Rules {
     mirrors: usize,
@@ -116,6 +142,7 @@ struct Rules {
     level: u64,
     logs: HashMap<u64, Log>,
     blocks: HashMap<u64, Block>,
+    planners: HashMap<u64, Planner>,
 }
 
 pub(crate) fn watch(cluster: &Rc<Cluster>) {
@@ -191,6 +218,12 @@ impl Rules {
                 self.change(Change { life, block, version, log_end })?;
             }
             ("block-leaves", &[_, block, version]) => self.has_left(block, version)?,
+            ("spares", [life, spared @ ..]) => self.planner(*life).spared = spared.into(),
+            ("plans-among", [life, members @ ..]) => self.planner(*life).members = members.into(),
+            ("homes", [life, homes @ ..]) => self.planner(*life).check_homes(homes)?,
+            ("territories", [life, owners @ ..]) => {
+                self.planner(*life).check_territories(owners)?
+            }
             ("request-given-up", &[_, _, a, b, c]) => {
                 let have_died =
                     a != b && b != c && a != c && [a, b, c].iter().all(|&it| self.view.fences(it));
@@ -205,6 +238,10 @@ impl Rules {
             _ => panic!("no checker knows the observation {name} {numbers:?}"),
         }
         Ok(())
+    }
+
+    fn planner(&mut self, life: u64) -> &mut Planner {
+        self.planners.entry(life).or_default()
     }
 
     fn durable_end(&self, life: u64) -> u64 {

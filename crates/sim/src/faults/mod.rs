@@ -74,6 +74,7 @@ const OF_PROXIES: &[Fault] = faults![
     restart_proxy: 2, pause_proxy: 1, cut_proxy_from_node: 3, reset_proxy_connections: 5,
 ];
 const SHIFTS: &[Fault] = faults![crash_host: 1, slow_node: 1];
+const LAGGARDS: &[Fault] = faults![lagging_node: 1];
 const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
@@ -96,6 +97,9 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
     }
     if scenario.shifts_sessions {
         injector.suffer(draw([SHIFTS])).await;
+    }
+    if scenario.has_laggard {
+        injector.suffer(draw([LAGGARDS])).await;
     }
     for turn in 0..scenario.faults {
         if scenario.grows && turn == grows_at && scenario.weather != Weather::FillingMirrors {

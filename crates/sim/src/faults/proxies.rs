@@ -42,6 +42,13 @@ impl Injector {
         self.last_and_heal(links).await;
     }
 
+    /// It lasts until all faults heal, or until another that strikes those links does.
+    pub async fn lagging_node(&self) {
+        let links = links_between(self.any_node(), &self.cluster.machines());
+        links.iter().for_each(|link| link.set_delay(Delay::micros(4000, 8000)));
+        self.keep_load(millis(3000..4000)).await;
+    }
+
     pub async fn restart_proxy(&self) {
         let proxy = self.any_proxy();
         if one_in(3) {

@@ -72,8 +72,11 @@ struct Subscriber<'c> {
     last_life: LifeId,
 }
 
+/// A copy of the database skips lives too, which is no cause for doubt in the original.
 fn last_life(cluster: &Cluster) -> LifeId {
-    cluster.saved_lives.borrow().values().copied().max().expect("storage has admitted a life")
+    let saved = cluster.saved_lives.borrow();
+    let lives = cluster.mirrors().into_iter().filter_map(|it| saved.get(&it).copied());
+    lives.max().expect("storage has admitted a life")
 }
 
 fn is_copied(table: &str) -> bool {

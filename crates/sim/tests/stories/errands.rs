@@ -136,5 +136,10 @@ fn an_errand_that_has_been_called_aborted_does_not_commit_after_its_wait() {
         holder.query(&Query::new("ROLLBACK"), &[]).await.unwrap();
     };
     tell(Stack::Sql, 3, story);
+    // The question aborts it too. Without that, the check before its commit must be enough.
+    for seed in 0..3 {
+        let scenario = Scenario::story(Stack::Sql, 3, seed);
+        tell_once(scenario.with_bug(Some("errand-of-the-dead-keeps-its-locks")), story);
+    }
     expose("errand-commits-for-a-dead-origin", Stack::Sql, 3, story);
 }

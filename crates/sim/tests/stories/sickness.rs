@@ -71,19 +71,30 @@ async fn one_node_is_sick(stage: &Stage, ailment: Ailment) -> Vec<Vec<Duration>>
     waits
 }
 
+async fn costs_one_blink(stage: &Stage, ailment: Ailment) {
+    for mut waits in one_node_is_sick(stage, ailment).await {
+        waits.sort_by(|a, b| b.cmp(a));
+        let is_one_blink = waits[0].as_secs() < 1 && waits[1].as_millis() < 100;
+        assert!(is_one_blink, "with {ailment:?}, writes took {:?}", &waits[..2]);
+    }
+}
+
 #[test]
 fn a_node_that_cannot_work_costs_the_others_under_a_second_once() {
     for ailment in [BLOCKED, Ailment::BlockedLog, Ailment::WrongMtu] {
-        let story = async move |stage: &Stage| {
-            for mut waits in one_node_is_sick(stage, ailment).await {
-                waits.sort_by(|a, b| b.cmp(a));
-                let is_one_blink = waits[0].as_secs() < 1 && waits[1].as_millis() < 100;
-                assert!(is_one_blink, "with {ailment:?}, writes took {:?}", &waits[..2]);
-            }
-        };
+        let story = async move |stage: &Stage| costs_one_blink(stage, ailment).await;
         tell_shipped(3, story);
         tell_once(scenario(5, 3), story);
         expose_in("sick-node-stays", |seed| scenario(3, seed), story);
+    }
+}
+
+/// In about one seed of twenty, two pipelines wait for the stuck worker while a third needs their leaves.
+#[baton_bugs::open_bug("stuck-worker-delays-a-writer-twice", "writes took")]
+#[test]
+fn a_stuck_worker_does_so_whenever_it_strikes() {
+    for seed in 30..230 {
+        tell_once(scenario(5, seed), async |stage| costs_one_blink(stage, BLOCKED).await);
     }
 }
 

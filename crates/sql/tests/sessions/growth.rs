@@ -284,3 +284,29 @@ fn the_first_inserts_into_a_new_index_split_no_leaves() {
         assert_eq!(session.ask("SELECT pg_relation_size('i')").await, built);
     });
 }
+
+/// A round of the change feed reads a row in this way for each run of additions.
+#[baton_bugs::open_bug("slips-bar-all-shortcuts", "chunks for one version")]
+#[test]
+fn an_old_snapshot_reads_few_chunks_of_a_row_that_also_takes_additions() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let node = cluster.start_node(1).await;
+        let mut writers = [node.connect().await, node.connect().await];
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL, pad text);
+            INSERT INTO t VALUES (1, 0); ALTER TABLE t ALTER n SET (reservable = true)";
+        writers[0].run(schema).await;
+        let mut report = report_on(&node).await;
+        for _ in 0..1000 {
+            let add = async |writer: &mut Connection| {
+                writer.run("UPDATE t SET n = n + 1 WHERE id = 1").await;
+            };
+            futures::future::join_all(writers.iter_mut().map(add)).await;
+            writers[0].run("UPDATE t SET pad = repeat(md5(n::text), 20) WHERE id = 1").await;
+        }
+        let before = times_reached("history: a chunk is searched");
+        assert_eq!(report.ask("SELECT n FROM t").await, "0, SELECT 1");
+        let searched = times_reached("history: a chunk is searched") - before;
+        assert!(searched < 150, "{searched} chunks for one version");
+    });
+}

@@ -91,15 +91,13 @@ fn hardly_slow_the_others(seed: u64, bug: Option<&str>) {
 
 #[test]
 fn they_master_nothing_and_run_nothing_until_they_have_recovered() {
-    let mut factors = [1, 2, 3].map(|seed| spares_them_for_a_while(seed, None));
-    factors.sort_by(f64::total_cmp);
-    assert!(factors[1] < 2.0, "they mostly slow the others: {factors:?}");
+    (1..=3).for_each(|seed| hardly_slow_the_others(seed, None));
 }
 
 #[baton_bugs::open_bug("spared-node-still-slows-the-others", "they slow the others")]
 #[test]
 fn they_never_double_the_others_time() {
-    (1..=3).for_each(|seed| hardly_slow_the_others(seed, None));
+    (4..80).for_each(|seed| hardly_slow_the_others(seed, None));
 }
 
 #[test]

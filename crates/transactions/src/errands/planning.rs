@@ -65,6 +65,17 @@ impl NodeState {
         }
     }
 
+    /// Shows the simulator who has been given work, among the members of `view` (rules 32 and 33).
+    fn observe_deal(&self, kind: &'static str, view: &View, owners: impl Iterator<Item = LifeId>) {
+        if baton_host::SIMULATION {
+            let numbers = |lives: Vec<LifeId>| {
+                Vec::from_iter([self.id].into_iter().chain(lives).map(|it| it.0.into()))
+            };
+            baton_host::observe("plans-among", &numbers(view.lives().collect()));
+            baton_host::observe(kind, &numbers(owners.collect()));
+        }
+    }
+
     fn tell_others(&self, view: &View, message: &Message) {
         view.lives().filter(|&it| it != self.id).for_each(|member| self.tell(member, message));
     }
@@ -86,6 +97,7 @@ impl NodeState {
             *routing.outdated_until.lock() =
                 baton_host::now() + self.config.placement_period * 3 / 2;
         }
+        self.observe_deal("territories", view, plan.owners());
         self.tell_others(view, &Message::Territories(plan.clone()));
         routing.adopt_territories(plan.clone());
     }
@@ -111,6 +123,8 @@ impl NodeState {
         let homes = [&plan.leaves, &plan.posts].map(|it| Vec::from_iter(it.iter().map(home)));
         let news = Some((view.number, homes));
         if std::mem::replace(&mut planners.told_homes, news) != planners.told_homes {
+            let homes = plan.leaves.iter().chain(&plan.posts).map(|it| it.home);
+            self.observe_deal("homes", view, homes);
             self.tell_others(view, &Message::Plan(plan.clone()));
             routing.adopt(plan);
         }

@@ -350,7 +350,9 @@ impl NodeState {
             false if baton_host::planted!("territory-has-no-heir") => return None,
             false => self.errands.routing.territories().heir_of(owner, |it| view.has(it))?,
         };
-        Some(Pull { rank: usize::MAX, other_home: (home != self.id).then_some(home) })
+        let other_home = (home != self.id).then_some(home);
+        other_home.inspect(|_| baton_host::rare!("territories: another member's draws some work"));
+        Some(Pull { rank: usize::MAX, other_home })
     }
 
     /// `None` if that is this node.

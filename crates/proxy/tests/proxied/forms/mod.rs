@@ -8,6 +8,7 @@
 //! `SEEDS=n` runs more seeds.
 
 mod consumer;
+mod plans;
 mod race;
 mod rights;
 
@@ -44,6 +45,23 @@ enum Place {
     HandedBack,
     /// It finds the hot row by a query, and is rolled back and forwarded only then.
     Rerouted,
+    /// Its accounts' leaf takes additions at a home, to which it posts them from the row's line.
+    Posted,
+    /// Each account is in another node's territory.
+    Territory,
+}
+
+impl Place {
+    /// How often any transaction has come to what this place is about.
+    fn times_reached(self) -> u64 {
+        times_reached(match self {
+            Self::Rerouted => "errand: it departs for a row that was not foreseen",
+            Self::HandedBack => "errand: it is declined",
+            Self::Posted => "addition: it is posted from its row's line",
+            Self::Territory => "territories: another member's draws some work",
+            Self::OwnNode | Self::Forwarded | Self::AsksForPid => "errand: it commits",
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +125,7 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     // Whatever its updates find, it writes, and so has an outcome.
     statements.insert(0, "INSERT INTO paid VALUES (1, '')".into());
     let lock = match form.place {
-        Place::OwnNode => None,
+        Place::OwnNode | Place::Posted | Place::Territory => None,
         Place::Rerouted => Some(format!(
             "SELECT 0 AS {table} FROM hot WHERE id = (SELECT current_setting('app.row')::int) FOR UPDATE"
         )),
@@ -117,7 +135,7 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     match form.place {
         Place::AsksForPid => statements.push(format!("SELECT pg_backend_pid() AS {table}")),
         Place::HandedBack => statements.push(format!("SELECT baton_node_id() AS {table}")),
-        Place::OwnNode | Place::Forwarded | Place::Rerouted => {}
+        _ => {}
     }
     if form.sending == Sending::Statements {
         let block = ["BEGIN"].into_iter().chain(statements.iter().map(String::as_str));
@@ -139,14 +157,16 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     vec![first(statements.len())]
 }
 
+/// Also says whether the payment came to what its place is about.
 async fn run(
-    (holder, payer): (&mut Raw, &mut Raw),
+    (holders, payer): (&mut [Raw], &mut Raw),
     consumer: Option<&mut Consumer>,
     race: &Race,
     table: &str,
     form: Form,
-) -> Ending {
-    let named = |sql: &str| sql.replace('#', table);
+) -> (Ending, bool) {
+    let (named, on) = (|sql: &str| sql.replace('#', table), below(3));
+    let holder = &mut holders[on];
     let body =
         String::from_iter(race.updates.iter().map(|it| format!("{it}; t = t || found::int;")));
     let function = format!(
@@ -162,8 +182,10 @@ async fn run(
     }
     let exchanges =
         prepare(payer, race.updates.iter().map(|it| named(it)).collect(), table, form).await;
+    plans::make_for(form.place, holders, table).await;
     let id = payer.value("SELECT baton_next_xact_id()").await;
 
+    let (holder, before) = (&mut holders[on], form.place.times_reached());
     holder.must(&named(&format!("BEGIN; {}", race.holder.0))).await;
     let pay = async {
         let mut counts = String::new();
@@ -177,6 +199,7 @@ async fn run(
         holder.must(&named(&format!("{}; COMMIT", race.holder.1))).await;
     };
     let (Ok(answer) | Err(answer), ()) = futures::join!(pay, hold);
+    let has_reached = form.place.times_reached() > before;
     payer.must("ROLLBACK").await;
 
     let rows = named("SELECT string_agg(concat(id, owner, balance), ' ' ORDER BY id) FROM #");
@@ -191,7 +214,7 @@ async fn run(
         let end = holder.value("SELECT pg_current_wal_lsn()").await;
         assert_eq!(consumer.accounts_at(&end).await, ending.rows, "{race:?}\n{form:?}");
     }
-    ending
+    (ending, has_reached)
 }
 
 /// The plain one comes first.
@@ -210,7 +233,8 @@ fn tails_run_again() -> u64 {
         + times_reached("errand: its tail is run again with locks")
 }
 
-async fn compare_forms(stage: &Stage, is_published: bool) {
+/// Returns the forms that came to what their places are about, once for each race.
+async fn compare(stage: &Stage, ways: &[(Sending, Place)], is_published: bool) -> Vec<Form> {
     let mut consumer = match is_published {
         true => Some(Consumer::start(stage).await),
         false => None,
@@ -222,20 +246,22 @@ async fn compare_forms(stage: &Stage, is_published: bool) {
         session.must("SET ROLE clerk; SET TIME ZONE 'Asia/Tokyo'").await;
     }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
+    let mut reached = Vec::new();
     let drawn = (0..2 * KINDS_OF_HOLDER).map(|number| Race::draw(number / 2, number % 2 == 1));
     let scripted = [Race::with_a_departing_row, Race::with_a_tail_to_run_again];
     for race in drawn.chain(scripted.into_iter().map(|make| make())) {
         let mut plain = None;
         for is_reservable in [false, true] {
-            for (sending, place) in ways() {
+            for &(sending, place) in ways {
                 let is_proxied = plain.is_some() && one_in(2);
                 let form = Form { sending, place, is_reservable, is_proxied };
                 let payer = &mut payers[3 * usize::from(form.is_proxied) + below(3)];
                 let table = tables.next().unwrap();
                 let before = tails_run_again();
                 let consumer = consumer.as_mut().filter(|_| plain.is_some());
-                let ending =
-                    run((&mut holders[below(3)], payer), consumer, &race, &table, form).await;
+                let (ending, has_reached) =
+                    run((&mut holders, payer), consumer, &race, &table, form).await;
+                reached.extend(has_reached.then_some(form));
                 let has_let_go = tails_run_again() > before && race.waits_between_updates();
                 match &plain {
                     None => plain = Some(ending),
@@ -252,6 +278,11 @@ async fn compare_forms(stage: &Stage, is_published: bool) {
         }
     }
     assert!(differences.is_empty(), "{} differ:\n{}", differences.len(), differences.join("\n\n"));
+    reached
+}
+
+async fn compare_forms(stage: &Stage, is_published: bool) {
+    compare(stage, &ways(), is_published).await;
     for path in [
         "errand: it commits",
         "errand: it is declined",
@@ -292,13 +323,16 @@ fn every_form_of_a_waiting_payment_ends_the_same_on_a_published_table() {
 }
 
 fn compare_with_seeds(usual: u64, is_published: bool) {
-    let seeds =
-        std::env::var("SEEDS").map_or(usual, |seeds| seeds.parse().expect("SEEDS is a number"));
-    let tell = |seed| {
+    with_seeds(usual, |seed| {
         tell_beside_a_hot_row(seed, None, async move |stage| {
             compare_forms(stage, is_published).await
         })
-    };
+    });
+}
+
+fn with_seeds(usual: u64, tell: impl Fn(u64) + Copy + Send) {
+    let seeds =
+        std::env::var("SEEDS").map_or(usual, |seeds| seeds.parse().expect("SEEDS is a number"));
     for seeds in Vec::from_iter(0..seeds).chunks(8) {
         std::thread::scope(|scope| {
             for &seed in seeds {

@@ -4,7 +4,6 @@
 //! and gives it back. The payment after each change must obey it, and a denial must be in the audit log once.
 
 use baton_simhost::random::{below, one_in};
-use baton_simhost::times_reached;
 use futures::future::join_all;
 
 use super::{Form, Place, Sending, prepare, tell_beside_a_hot_row, ways};
@@ -115,23 +114,17 @@ async fn every_form_obeys(stage: &Stage) {
     let mut tables = (0..).map(|number| format!("account{number}"));
     for (sending, place) in ways() {
         let (is_plain, before) =
-            (sending == Sending::Statements || place == Place::OwnNode, errands(place));
+            (sending == Sending::Statements || place == Place::OwnNode, place.times_reached());
         // A session may be on the hot row's own node, and then sends nothing.
-        for turn in (0..24).take_while(|&turn| turn < 4 || !is_plain && errands(place) == before) {
+        for turn in
+            (0..24).take_while(|&turn| turn < 4 || !is_plain && place.times_reached() == before)
+        {
             let (is_reservable, is_proxied) = (turn & 1 == 1, turn & 2 == 2);
             let form = Form { sending, place, is_reservable, is_proxied };
             obeys_each_change(stage, &mut owners, &tables.next().unwrap(), form).await;
         }
-        assert!(is_plain || errands(place) > before, "{sending:?} was never {place:?}");
+        assert!(is_plain || place.times_reached() > before, "{sending:?} was never {place:?}");
     }
-}
-
-fn errands(place: Place) -> u64 {
-    times_reached(match place {
-        Place::Rerouted => "errand: it departs for a row that was not foreseen",
-        Place::HandedBack => "errand: it is declined",
-        _ => "errand: it commits",
-    })
 }
 
 #[test]

@@ -182,6 +182,10 @@ impl Peers {
             self.cache.stand_by_for(host);
         }
         self.life.spare(&advice.laggards);
+        if baton_host::SIMULATION {
+            let lives = [self.life.id()].into_iter().chain(advice.laggards.iter().copied());
+            baton_host::observe("spares", &Vec::from_iter(lives.map(|it| it.0.into())));
+        }
         self.database.set_gathered(!advice.shares.hosts.is_empty());
         self.placement.host.store(advice.shares.hosts.first().map_or(0, |it| it.0), Relaxed);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);

@@ -136,3 +136,13 @@ fn a_line_of_additions_moves_as_fast_as_they_come() {
     let waits = [None, Some("additions-in-line-fetch-their-leaf")].map(longest_wait);
     assert!(waits[0] < Duration::from_secs(2) && waits[1] > Duration::from_secs(2), "{waits:?}");
 }
+
+#[baton_bugs::open_bug("locker-delays-a-line-of-additions", "an addition has waited")]
+#[test]
+fn it_does_so_with_any_seed() {
+    for seed in 2..60 {
+        let config = Config { network_delay: Delay::micros(4000, 12_000), ..Config::new(seed) };
+        let wait = baton_simhost::run_with(config, longest_wait_beside_a_locker()).output;
+        assert!(wait < Duration::from_secs(2), "an addition has waited {wait:?}");
+    }
+}

@@ -187,6 +187,10 @@ impl Territories {
         above.iter().chain(below.iter().rev()).map(|it| it.1).find(|&it| is_alive(it))
     }
 
+    pub fn owners(&self) -> impl Iterator<Item = LifeId> {
+        self.borders.iter().map(|it| it.1)
+    }
+
     /// That of the transaction's first write to a divided tree.
     pub fn owner_of_writes(&self, tenancy: &Tenancy) -> Option<LifeId> {
         let mut written = tenancy.uses.iter().filter(|it| it.2 != Access::Read);
@@ -300,7 +304,8 @@ impl TerritoryPlanner {
         };
         let latest = loads(self.periods.iter().rev().take_while(is_needed).flatten());
         let limit = (LOPSIDED.0 / members.len() as f32).min(LOPSIDED.1);
-        let has_lost_an_owner = self.borders.iter().any(|it| !members.contains(&it.1));
+        let has_lost_an_owner = self.borders.iter().any(|it| !members.contains(&it.1))
+            && !baton_host::planted!("rule-32-dead-owner-keeps-its-territory");
         let has_held = busiest(&self.borders, &latest) <= limit;
         let redrawn = draw_borders(&all, members);
         if has_lost_an_owner

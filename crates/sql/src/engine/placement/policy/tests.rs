@@ -124,12 +124,22 @@ fn a_large_cluster_has_no_host() {
 #[test]
 fn a_full_node_keeps_the_load_if_all_nodes_serve_it_worse_until_it_changes() {
     let mut cluster = Cluster::new(flow(3000.0, 2.5, 20.0, 0.5), flow(6000.0, 1.0, 9.0, 0.0));
-    cluster.run(10_100);
+    assert_eq!(cluster.run(10_000), 0.0);
+    cluster.run(100);
     assert_eq!(cluster.run(30_000), 1.0);
     assert!((0.99..1.0).contains(&cluster.run(600_000)));
     (cluster.spread, cluster.gathered) = (flow(60_000.0, 3.0, 1.0, 0.1), flow(25e3, 1.0, 2.5, 0.0));
     cluster.run(1000);
     assert_eq!(cluster.run(60_000), 0.0);
+}
+
+#[test]
+fn a_load_that_fills_under_two_nodes_gets_its_full_node_at_once() {
+    let spread = Flow { for_rows: 30.0, ..flow(3000.0, 1.9, 20.0, 0.5) };
+    let mut cluster = Cluster::new(spread, flow(6000.0, 1.0, 9.0, 0.0));
+    cluster.run(300);
+    assert_eq!(cluster.run(15_000), 1.0);
+    assert!((0.99..1.0).contains(&cluster.run(600_000)));
 }
 
 #[test]
