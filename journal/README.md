@@ -205,7 +205,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
 - [Readers walk through a bulk load that they cannot see](bugs/readers-walk-a-bulk-load.md)
 - [The feed catches up slowly on a hot row that gets both additions and updates](bugs/slips-bar-all-shortcuts.md)
-- [A spared node with direct clients still slows the others at times](bugs/spared-node-still-slows-the-others.md)
 - [A dead owner's tenants ran on every node](bugs/dead-owners-tenants-run-everywhere.md)
 - [Trials left a backlog that passed for the pause](bugs/trials-leave-a-backlog.md)
 - [A post can wait 64 ms for its leaf](bugs/post-waits-for-a-kept-leaf.md)

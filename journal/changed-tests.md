@@ -657,5 +657,5 @@ The reader was a model that had written none of them.
 | The policy's `a_full_node_keeps_the_load...` (04ba2d0e) | Looser. The wait of 10 s is the policy's rule for a load of over two nodes, but any earlier time passed too, and no test had a full node win within 300 ms and keep its load. | It must gather at exactly 10.1 s. A new test has a load of 1.9 nodes gather within 300 ms. That verdict is tried again after 15 s, by design, where the old one stood for 30. |
 | The planted `errand-commits-for-a-dead-origin` (f1fdfe33) | Looser. With two defences in place, the story no longer failed if the check before the commit was lost. | It must also pass with only the other defence switched off. |
 | The placement sweep (0600827d, c2c0d8b0) | Looser. The added story forces a slow node, but has no random faults. | The first ten seeds must again reach both marks, and four of them reached the second at fe6e0b84. The other twenty still run. |
-| `laggards::they_master_nothing...` (767b88de) | Looser. | It holds its three seeds to the limit again. They pass only because the timing has moved, so the expected failure tries 76 others. |
+| `laggards::they_master_nothing...` (767b88de) | Looser. | The bug is fixed, and the file is as it was before. |
 | The simulator's consumers and `stories/feed.rs` (96ea8c91) | The stories are as strict, for the new rule. The consumers were looser than described: they took a skip of lives in a *copy* of the database as cause for doubt in the original. | Only the original's mirrors count. |

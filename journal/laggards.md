@@ -29,3 +29,18 @@ These are simulated: eight nodes with links of 1.75 ms each way, 400,000 account
 In the last three rows, all of their direct clients' payments are forwarded. Those errands then fetched hot leaves from their homes, as if they had come for them. They now post to them. With 20,000 accounts and 80 clients, that took the others' mean from 42 and 58 ms to 36 and 47, where it was 28 before.
 
 **It did far less in a harsher set-up:** 20,000 accounts, so that all leaves are hot, links that vary between 1.25 and 3.75 ms, and two nodes that ran 36 ms in every 90. Payments took 82 to 95 ms before. They then took 195, 197 and 173 with nothing spared, and 167, 197 and 153 with it. In the second seed nobody was spared, probably since the round trips were hardly twice the others'. What else waited for those nodes was not traced.
+
+## A prompt verdict
+
+The verdict [came after 3 to 4 s](bugs/spared-node-still-slows-the-others.md), where it should take one. These are the others' times from 5 to 7 s after two nodes became slow, over their times before, in the test's set-up of 20,000 accounts and 80 clients.
+
+| | Seeds | Median | Worst |
+| --- | --- | --- | --- |
+| Before | 9 | 1.19 | 2.48 |
+| The same, on a later commit (1bb3ecae) | 23 | 1.16 | 1.54 |
+| The planner goes on, and late reports count for more | 16 | 1.23 | 2.09 |
+| Also staggered sessions and smoothed rates | 20 | 1.21 | 1.43 |
+
+The third row also had the shorter stays that were tried for [another bug](bugs/stuck-worker-delays-a-writer-twice.md), and dropped. The four changes were not measured one by one. The outliers are rare, so these few seeds only suggest that they are gone. The median is as it was.
+
+Our first guess was that a spared node still held something that the others needed. It does only for about 2 s. With all links sound again and the two still spared, one run had 2 s at twice the usual time, in which lukewarm leaves lingered for one pipeline after another. That was not followed up.

@@ -1,6 +1,6 @@
 # Open: a brief lock can delay a row's additions for over 2 s
 
-**Found by:** `additions::lines::a_line_of_additions_moves_as_fast_as_they_come`, which failed with 2.05 s in a trial that staggered the times at which sessions ask for advice.
+**Found by:** `additions::lines::a_line_of_additions_moves_as_fast_as_they_come`, which failed with 2.05 s once [sessions were staggered](spared-node-still-slows-the-others.md). It passes again only because other commits have moved its timing.
 
 **Cases:** None.
 

@@ -100,15 +100,12 @@ impl Session {
     /// Converses until the client leaves or must be sent away. The caller then closes the
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
+        // Sessions that began together must not all take their turns at once, and then leave a long gap.
+        let routed = Cell::new(self.number() as u32);
         let runner = &Runner::new(self.env);
         let link = Link::new(runner, client, self.notes);
-        let mut conversation = Conversation {
-            runner,
-            link,
-            answered_at: baton_host::now(),
-            place: None,
-            routed: Cell::new(0),
-        };
+        let mut conversation =
+            Conversation { runner, link, answered_at: baton_host::now(), place: None, routed };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(runner.env.supervise(conversing))).await {

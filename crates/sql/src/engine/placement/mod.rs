@@ -226,6 +226,9 @@ impl Peers {
             });
             let reports = Vec::from_iter(reports);
             let all_advice = planner.step(now(), &reports);
+            if planner.is_watching(&reports) {
+                *self.placement.wanted.lock() = Some(now());
+            }
             tracing::debug!(?reports, advice = ?all_advice.first(), "sessions are placed");
             for (life, advice) in all_advice {
                 if life == self.life.id() {

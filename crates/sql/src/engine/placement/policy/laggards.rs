@@ -11,7 +11,7 @@ use baton_host::{Instant, rare};
 use baton_model::{LifeId, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Report, Reports};
+use super::{PERIOD, Report, Reports};
 
 /// A node finds that another lags if round trips to it take so many times its median link's, and so many seconds more.
 const LAGS: (f32, f32) = (2.0, 0.003);
@@ -19,8 +19,10 @@ const LAGS: (f32, f32) = (2.0, 0.003);
 const IS_LEVEL: (f32, f32) = (1.5, 0.002);
 /// One that runs so many times an even share is only busy, and whoever took its work would be too.
 const BUSY: f32 = 1.5;
-/// Each report that shows a lag adds one to a node's score, and any other takes one away. So one stall moves nothing.
+/// Each period that shows a lag adds one to a node's score, and any other takes one away. So one stall moves nothing.
 const PROOF: u32 = 10;
+/// A laggard makes the reports late too, so each counts for the periods that it took, up to this many.
+const MOST_PERIODS: u32 = 3;
 /// It is spared until it has been level for this long, since each change moves buckets and homes.
 const RECOVERY: Duration = Duration::from_secs(8);
 /// At most one member in so many is spared, which bounds the locks that the others must master.
@@ -47,7 +49,12 @@ impl Verdicts {
     }
 }
 
-pub(super) struct Laggards(BTreeMap<LifeId, State>);
+pub(super) struct Laggards {
+    states: BTreeMap<LifeId, State>,
+    /// Each node's rate over the last few reports. A slowed node's transactions end in bursts.
+    runs: BTreeMap<LifeId, f32>,
+    last_step: Instant,
+}
 
 #[derive(Clone, Copy)]
 enum State {
@@ -58,41 +65,53 @@ enum State {
 impl Laggards {
     /// It goes on from those that another planner has found.
     pub fn new(now: Instant, inherited: &[LifeId]) -> Self {
-        Self(inherited.iter().map(|&it| (it, State::Spared { until: now + RECOVERY })).collect())
+        let states = inherited.iter().map(|&it| (it, State::Spared { until: now + RECOVERY }));
+        Self { states: states.collect(), runs: BTreeMap::new(), last_step: now }
+    }
+
+    /// Whether any node is spared, or is on its way to that.
+    pub fn has_any(&self) -> bool {
+        self.states.values().any(|it| !matches!(it, State::Serving { score: 0 }))
     }
 
     pub fn step(&mut self, now: Instant, reports: &Reports) -> Vec<LifeId> {
-        self.0.retain(|life, _| reports.iter().any(|it| it.0 == *life));
+        let took = now - std::mem::replace(&mut self.last_step, now);
+        let periods = (took.div_duration_f32(PERIOD).round() as u32).clamp(1, MOST_PERIODS);
+        self.states.retain(|life, _| reports.iter().any(|it| it.0 == *life));
         let votes = |slot: Slot, of: fn(&Verdicts) -> u64| {
             reports.iter().filter(|it| of(&it.1.verdicts) >> slot.0 & 1 == 1).count()
         };
-        let share = reports.iter().map(|it| it.1.runs).sum::<f32>() / reports.len() as f32;
+        let smooth = |(life, report): &(LifeId, Report)| {
+            (*life, self.runs.get(life).map_or(report.runs, |it| (3.0 * it + report.runs) / 4.0))
+        };
+        self.runs = reports.iter().map(smooth).collect();
+        let share = self.runs.values().sum::<f32>() / reports.len() as f32;
         let (most, half) = (reports.len() / ONE_IN, reports.len() / 2);
-        for (life, Report { verdicts: Verdicts { own, .. }, runs, .. }) in reports {
-            let lags = votes(*own, |it| it.lagging) > half && *runs <= BUSY * share;
+        for (life, Report { verdicts: Verdicts { own, .. }, .. }) in reports {
+            let lags = votes(*own, |it| it.lagging) > half && self.runs[life] <= BUSY * share;
             let is_level = votes(*own, |it| it.not_level) <= half;
             let has_room = self.spared().count() < most;
-            let state = self.0.entry(*life).or_insert(State::Serving { score: 0 });
+            let state = self.states.entry(*life).or_insert(State::Serving { score: 0 });
             *state = match *state {
                 State::Spared { .. } if !is_level => State::Spared { until: now + RECOVERY },
                 State::Spared { until } if now < until => continue,
                 State::Spared { .. } => State::Serving { score: 0 },
                 State::Serving { score } if !lags => {
-                    State::Serving { score: score.saturating_sub(1) }
+                    State::Serving { score: score.saturating_sub(periods) }
                 }
                 State::Serving { score: PROOF.. } if has_room => {
                     rare!("placement: a laggard is spared");
                     tracing::info!(%life, "a slow node is spared");
                     State::Spared { until: now + RECOVERY }
                 }
-                State::Serving { score } => State::Serving { score: PROOF.min(score + 1) },
+                State::Serving { score } => State::Serving { score: PROOF.min(score + periods) },
             };
         }
         self.spared().take(most).collect()
     }
 
     fn spared(&self) -> impl Iterator<Item = LifeId> {
-        self.0.iter().filter(|it| matches!(it.1, State::Spared { .. })).map(|it| *it.0)
+        self.states.iter().filter(|it| matches!(it.1, State::Spared { .. })).map(|it| *it.0)
     }
 }
 
@@ -143,6 +162,20 @@ mod tests {
         assert!(Cluster::new().after(99, &[30, 1, 1], 300.0).is_empty());
         assert!(Cluster::new().after(99, &[30, 30, 30, 30], 100.0).is_empty());
         assert!(Cluster::new().after(99, &[30, 1], 100.0).is_empty());
+    }
+
+    #[test]
+    fn late_reports_count_for_their_time_but_one_stall_does_not() {
+        let after_late = |reports: u32, delay: Duration| {
+            let mut cluster = Cluster::new();
+            let report = |_| {
+                cluster.1 += delay;
+                cluster.after(1, &[30, 1, 1], 100.0)
+            };
+            Vec::from_iter((0..reports).map(report)).concat()
+        };
+        assert_eq!(after_late(5, 2 * PERIOD), [0]);
+        assert!(after_late(3, 50 * PERIOD).is_empty());
     }
 
     #[test]

@@ -167,6 +167,11 @@ impl Planner {
         }
     }
 
+    /// Whether it must go on though nobody asks. A laggard can slow a load until that looks too light for advice.
+    pub fn is_watching(&self, reports: &Reports) -> bool {
+        self.laggards.has_any() && Flow::of_all(reports).waits >= LEAST_WAITING
+    }
+
     /// Takes one period's reports, and gives each of those members its advice.
     pub fn step(&mut self, now: Instant, reports: &Reports) -> Vec<(LifeId, Advice)> {
         let (members, all) = (Vec::from_iter(reports.iter().map(|it| it.0)), Flow::of_all(reports));

@@ -285,6 +285,26 @@ fn a_node_that_is_leaving_or_far_from_storage_is_no_host() {
     }
 }
 
+#[test]
+fn the_planner_goes_on_unasked_only_while_a_node_lags_under_load() {
+    let is_watching = |lag: u64, transactions: f32| {
+        let millis = |it: u8| if it == 0 { lag } else { 1 };
+        let report = |own: u8| {
+            let link =
+                |it| (baton_model::Slot(it), Duration::from_millis(millis(own) + millis(it)));
+            let links = (0..3).filter(|&it| it != own).map(link).collect();
+            let verdicts = Verdicts::new(baton_model::Slot(own), links);
+            let flow = flow(transactions, 0.1, 100.0, 0.5);
+            (LifeId(u32::from(own) + 1), Report { verdicts, ..report(0, flow) })
+        };
+        let (mut planner, reports) =
+            (Planner::new(Instant::default(), Advice::default()), [0, 1, 2].map(report));
+        planner.step(Instant::default(), &reports);
+        planner.is_watching(&reports)
+    };
+    assert!(is_watching(30, 10.0) && !is_watching(1, 10.0) && !is_watching(30, 1.0));
+}
+
 /// The last node's percentage after each period in which its transactions wait so many milliseconds, if it has
 /// any, and the others' wait 20.
 fn percentages(planner: &mut Planner, waits: impl Iterator<Item = f32>) -> Vec<u8> {
