@@ -23,8 +23,6 @@ const LONGEST: Duration = Duration::from_millis(10);
 pub(crate) const CONGESTED: Duration = Duration::from_millis(5);
 /// A shorter queue is not worth a wait.
 const HARMLESS: Duration = Duration::from_millis(2);
-/// The pace rises to this many times the queue. So where it can't shorten the queue, it adds only so much.
-const GAIN: u32 = 3;
 /// A round of probes closes one part in so many of the gap. A pace that works removes its own reason, so it
 /// falls slowly.
 const RISE: u32 = 2;
@@ -77,7 +75,8 @@ impl Congestion {
         queues.sort_unstable();
         // The node's own queue shows on most of its links, and another's on only one.
         let (queue, links) = (queues[(queues.len() - 1) / 2], queues.len() as u32);
-        let wanted = if queue < HARMLESS { Duration::ZERO } else { LONGEST.min(queue * GAIN) };
+        // No more than the queue, since the pace is pure delay wherever it can't shorten that.
+        let wanted = if queue < HARMLESS { Duration::ZERO } else { LONGEST.min(queue) };
         self.has_queue = !wanted.is_zero();
         if wanted > self.pace {
             self.pace += (wanted - self.pace) / (RISE * links);
