@@ -659,3 +659,9 @@ The reader was a model that had written none of them.
 | The placement sweep (0600827d, c2c0d8b0) | Looser. The added story forces a slow node, but has no random faults. | The first ten seeds must again reach both marks, and four of them reached the second at fe6e0b84. The other twenty still run. |
 | `laggards::they_master_nothing...` (767b88de) | Looser. | The bug is fixed, and the file is as it was before. |
 | The simulator's consumers and `stories/feed.rs` (96ea8c91) | The stories are as strict, for the new rule. The consumers were looser than described: they took a skip of lives in a *copy* of the database as cause for doubt in the original. | Only the original's mirrors count. |
+
+## A pace that had its reason
+
+`full_links::a_pace_comes_and_goes_with_congestion` required no pace 15 s after its load, on links that still carried only 1,500 packets a second. After other commits, one node had 2 to 3 ms then. A trace showed bursts of hundreds of blocks 2, 8 and 13 s after the load, which fits the passes that keep statistics fresh. Those did fill the links, so the pace was right, and the test's premise was wrong. A lower gain hides that, but doesn't change it.
+
+The test now widens the links as the load ends, with the same 15 s and the same assertion. It then narrows them again, and requires no pace after 15 s more. Its seed, its load and its planted bug are the same. This is by the change's author, and has had no second reader.
