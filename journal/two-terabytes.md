@@ -169,3 +169,7 @@ The zone was six nodes, 100 block servers and a root mirror. The second of its l
 
 Three block servers' machines were lost during the reading of the books, which went on. We don't know whether they were taken back or ran out of memory.
 Only the skeleton's first round counts, since the other two overlapped the start of the servers.
+
+## The question for 0.9.0
+
+[Sixteen machines](sixteen-machines.md#the-fourth-run) now hold 60,000 a second on cached data, with a usual p99 of about 400 ms. Do they hold it on 2 TB in three copies, behind proxies and through faults, where 0.7.0's clients fell 114 s behind? No smaller cluster has the full size's packets to block servers, or its cold caches after a restart.
