@@ -163,8 +163,8 @@ def measure(servers: Servers, target: str, folder: Path, options: argparse.Names
             raise Failure(output[-1500:])
     ends = take_waits(servers.folder)
     waits = sorted(wait for end, wait in ends if end >= since)
-    before = max((wait for end, wait in ends if killed and since - 1 <= end < since), default=None)
-    return Result(sum(map(rate_of, outputs)), rises, waits, before)
+    earlier = [wait for end, wait in ends if killed and since - 1 <= end < since]
+    return Result(sum(map(rate_of, outputs)), rises, waits, max(earlier, default=None))
 
 
 def check(port: int, folder: Path) -> None:
