@@ -664,4 +664,4 @@ The reader was a model that had written none of them.
 
 `full_links::a_pace_comes_and_goes_with_congestion` required no pace 15 s after its load, on links that still carried only 1,500 packets a second. After other commits, one node had 2 to 3 ms then. A trace showed bursts of hundreds of blocks 2, 8 and 13 s after the load, which fits the passes that keep statistics fresh. Those did fill the links, so the pace was right, and the test's premise was wrong. A lower gain hides that, but doesn't change it.
 
-The test now widens the links as the load ends, with the same 15 s and the same assertion. It then narrows them again, and requires no pace after 15 s more. Its seed, its load and its planted bug are the same. This is by the change's author, and has had no second reader.
+A rewrite widened the links as the load ended (cd52fbe0). A second reader found it looser, since a pace that kept itself going on narrow links would have passed. So the test is as it was, and passes with [the lower pace](pace-by-congestion.md#on-separate-machines) that was chosen for other reasons.

@@ -14,7 +14,7 @@ A node has one pace, since its packets have one queue (`membership/src/pace.rs`)
 
 - **The signal** is the links' probes. They and their echoes skip the pace, so it can't feed on itself, and no message changes its form.
 - **A queue** is the shorter of a link's last two round trips, less its least of the last four to eight minutes. The lower median of the links counts. So distance, one stall and another node's queue set no pace.
-- **The pace** moves towards three times the queue, if that is over 2 ms: by half of the gap in each round of probes upwards, and by a sixteenth downwards. A controller that rose as long as any queue was left would reach 10 ms wherever the delay is not the link's.
+- **The pace** moves towards the queue's length (at first three times that, as in the trials on the rig below), if that is over 2 ms: by half of the gap in each round of probes upwards, and by a sixteenth downwards. A controller that rose as long as any queue was left would reach 10 ms wherever the delay is not the link's.
 
 ## Each option
 
@@ -55,4 +55,30 @@ An earlier trial paced each link at half its whole round trip, up to 10 ms, and 
 
 A probe also waits for both workers. So nodes that are short of processor time keep a pace too, if they are on different machines. So do links whose delays vary by several milliseconds.
 
-The scenes `steady`, `slow-link` and `surge` now hold, with a p99 of 169, 460 and 304 ms. None of this has been run on separate machines.
+The scenes `steady`, `slow-link` and `surge` now hold, with a p99 of 169, 460 and 304 ms.
+
+## On separate machines
+
+**Three times the queue was wrong there.** On [sixteen quiet machines](sixteen-machines.md#the-fourth-run) the release program made 64,000 to 79,000 a second, where 0.8.0 made 84,000 to 114,000. Earlier runs on starved machines had hidden that. The likely reason is that much of a round trip's delay there is not a queue that fewer packets can shorten, so the pace stays high, and each hop of a transaction pays it.
+
+A build of `1bb3ecae` with no profile read these constants from a file, and they were changed in turn under one load. Flat out, each cell is the last 10 of 16 s, in thousands a second. 0.8.0 made 94.7 right afterwards.
+
+| Pace | [Sparing](laggards.md) | First round | Second |
+| --- | --- | --- | --- |
+| Three times the queue, up to 10 ms | On | 75.6 | 67.6, with a convoy and waits of 11 s |
+| The same | Off | 85.0 | 80.1 |
+| None | Off | 86.7 | 75.9 |
+| **The queue, up to 10 ms** | Off | **93.8** | **92.7** |
+| The queue, up to 4 ms | Off | 92.5 | 95.3 |
+| The same | On | 95.9 | 85.4 |
+
+At 60,000 a second behind proxies, each cell has the mean of 12 seconds' p50 and p99, in milliseconds.
+
+| Pace | A node is spared if it lags by | First round | Second | Third |
+| --- | --- | --- | --- | --- |
+| Three times the queue | 3 ms | 152, 1,600 | 122, 962 | 88, 442 |
+| **The queue** | **3 ms** | 79, 392 | 69, 321 | 98, 681 |
+| The queue | 10 ms | 72, 402 | 75, 419 | 72, 511 |
+| 1.5 times the queue | 10 ms | 104, 667 | 86, 512 | 76, 407 |
+
+So a pace of the queue's own length gains 10 to 16% by itself, beats no pace, and is about level with 0.8.0 flat out (`b55e12cb`). Sparing may cost up to a tenth flat out, but its threshold made no difference beyond the noise at the fixed rate, and was left.

@@ -95,3 +95,26 @@ The new program's books were correct after all its runs. Two terabytes were not 
 ## The fourth run
 
 Every run so far had a program with no profile and no link-time optimization, and Baton's processes share their cores with the machines' tunnels. So the question is whether the released program lifts the ceiling far enough over 60,000 to hold that rate through faults, and so whether a run on two terabytes is worth its cost.
+
+These machines were quieter than the earlier ones, and the set-up was the same. The program was `fe6e0b84`, as `scripts/release` builds it, and 0.8.0 had its own link-time optimization.
+
+| Direct and flat out, in turn, 12 s each after 10 | New: a second, p99, longest | 0.8.0 |
+| --- | --- | --- |
+| From cold | 64,200, 473 ms, 1.3 s | 83,500, 408 ms, 1.3 s |
+| | 78,100, 309 ms, 1.5 s | 114,400, 230 ms, 0.9 s |
+| | 79,300, 414 ms, 2.5 s | 106,900, 250 ms, 1.2 s |
+
+**So the new program was a quarter slower than 0.8.0,** and the second run's finding that pacing costs nothing was wrong. [The pace was too long](pace-by-congestion.md#on-separate-machines), and nodes were spared on noise, ten times in those three runs. The pace has been cut to a third.
+
+| 60,000 a second behind proxies for 300 s, through five kills and a freeze | Served | p50 | p99 | Longest | In the 15 s before |
+| --- | --- | --- | --- | --- | --- |
+| `fe6e0b84` | 60,000 | 74 ms | 1.16 s | 8.0 s | 1.5 s |
+| `1bb3ecae` with the shorter pace and no profile, while 300 machines were added to the same network and began to write data | 60,000 | 1.2 s | 35 s | 53 s | 2.3 s |
+
+- **The rate is held, and the targets for the waits are missed.** In the first row, the long waits were all one client machine's. The other three had a p99 of 406 to 414 ms, and waited 2.5 s at most.
+- The second row's rate fell to between 23,000 and 60,000 for two minutes, and was up to 95,000 afterwards. Its disturbance was our own, so it says little about the pace, but that was not shown by a quiet repeat.
+- The run with direct connections never began, through a mistake in its timing, and the skeleton was not run.
+
+The books of both programs were correct after all their runs.
+
+**What bounds it.** A connection has 150 ms for each transaction, and the median takes half of that, so any client machine or node that is twice as slow for a while falls behind. Only a shorter chain of round trips would widen that margin. The target of 150,000 flat out needs the same, since 9,000 connections at 80 ms each make 112,000.

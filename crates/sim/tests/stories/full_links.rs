@@ -74,13 +74,8 @@ async fn full_links_carry_more_for_a_pace(stage: &Stage) {
     pay_until(&mut clients, seconds_on(2)).await;
     let paid = pay_until(&mut clients, seconds_on(1)).await;
     assert!(paid > 1500, "{paid} payments in a second");
-    // The nodes now take turns to sample the table for its statistics, which would fill such links too.
-    stage.machines().iter().for_each(|node| node.cap_packets(None));
     millis(15_000).await;
     assert_eq!(paces(stage), [Duration::ZERO; NODES]);
-    cap_links(stage);
-    millis(15_000).await;
-    assert_eq!(paces(stage), [Duration::ZERO; NODES], "on narrow links that are idle");
 }
 
 #[test]
