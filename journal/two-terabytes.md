@@ -173,3 +173,13 @@ Only the skeleton's first round counts, since the other two overlapped the start
 ## The question for 0.9.0
 
 [Sixteen machines](sixteen-machines.md#the-fourth-run) now hold 60,000 a second on cached data, with a usual p99 of about 400 ms. Do they hold it on 2 TB in three copies, behind proxies and through faults, where 0.7.0's clients fell 114 s behind? No smaller cluster has the full size's packets to block servers, or its cold caches after a restart.
+
+**They would not.** [The manual](../docs/performance.md#two-terabytes) has the figures. The program was `1bb3ecae` with [the shorter pace](pace-by-congestion.md#on-separate-machines), and with no profile or link-time optimization. From cold it rose from 37,000 a second to 61,800 in three minutes, where 0.7.0 had made 65,700 with direct connections on other machines. That leaves no room for a fault at 60,000, so the faults were run at 40,000, and the target is missed.
+
+- **No connection stayed behind.** Every backlog was gone within about 30 s, and in most seconds the p99 was 0.4 to 1.2 s. The four client machines had the same waits.
+- **Waits of seconds came with no fault too,** up to 5.3 s in the first minute. They were not traced. The worst, of 12.1 s, followed the two kills that were 2 s apart, and so the restart of two cold nodes.
+- Nodes were spared 60 times in 14 minutes, and each time buckets and homes move. Whether that helps or causes these waits was not tested.
+- One node joined twice more than its kills explain, and another once.
+- The block server that had lost its disk was not yet in sync five minutes later.
+
+The zone's loss, `baton check` and a backup were not run.
