@@ -179,7 +179,7 @@ Only the skeleton's first round counts, since the other two overlapped the start
 - **No connection stayed behind.** Every backlog was gone within about 30 s, and in most seconds the p99 was 0.4 to 1.2 s. The four client machines had the same waits.
 - **Waits of seconds came with no fault too,** up to 5.3 s in the first minute. They were not traced. The worst, of 12.1 s, followed the two kills that were 2 s apart, and so the restart of two cold nodes.
 - Nodes were spared 60 times in 14 minutes, and each time buckets and homes move. Whether that helps or causes these waits was not tested.
-- One node joined twice more than its kills explain, and another once.
+- One node was evicted twice with no fault, and another as it first joined, all before the counted seconds. The view changed 1,700 times, nearly always with the same members, and only under load. That was not traced either.
 - The block server that had lost its disk was not yet in sync five minutes later.
 
 The zone's loss, `baton check` and a backup were not run.
