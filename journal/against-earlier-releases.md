@@ -29,6 +29,54 @@ The kills were `baton bench failover --accounts 1000000 --cache 2GiB --node-thre
 - The function shows no gain: two runs were level with 0.8.0, and one was far faster. The lowest of [the manual's three](../docs/performance.md#payments) was 57.6.
 - The survivors' median wait lies inside 0.8.0's range. **A bystander waits 16 ms longer than in either earlier version,** and the lost node's clients 7 ms longer than in 0.8.0. Neither was traced.
 
+### Applications, on a starved machine
+
+These are of `bd915c7a`, built like the release but with the profile of `fe6e0b84`. **The host withheld up to a sixth of the machine's processor time, in bursts, so they rank the programs and no more.** A row gives that loss for each run, in core-seconds. Every check of the data passed.
+
+It took turns with 0.8.0 in `scripts/applications/run.py --targets proxy,direct --seconds 4`, on three nodes of six threads. Figures are thousands a second.
+
+| | Proxy, 0.8.0 | Proxy, 0.9.0 | Direct, 0.8.0 | Direct, 0.9.0 |
+| --- | --- | --- | --- | --- |
+| `ledger` | 0.9; 1.1; 0.9 | 16.2; 5.2; 13.7 | 2.8; 1.2; 0.9 | 13.7; 7.0; 12.6 |
+| `checkout` | 1.8; 1.6; 1.0 | 5.0; 3.1; 5.0 | 1.3; 2.3; 1.0 | 4.8; 2.2; 6.7 |
+| `parcels` | 2.6; 4.8; 1.8 | 7.2; 9.7; 13.5 | 4.3; 4.8; 1.6 | 12.1; 7.7; 11.4 |
+| `wholesale` | 4.9; 4.5; 0.5 | 14.5; 7.9; 15.7 | 5.6; 5.0; 1.3 | 17.4; 7.3; 12.8 |
+| `api` | 11.6; 17.5; 3.9 | 35.2; 8.6; 39.1 | 26.8; 30.2; 6.0 | 52.1; 7.5; 9.1 |
+| Withheld, of 1,550 for both targets | 136; 80; 264 | 48; 188; 41 | | |
+
+0.8.0 lost more to the host in two of the three rounds, so these overstate the gain. On a quiet machine, `e904622e` and 0.8.0 ran three times each for 5 s, both with neither a profile nor LTO. The ratios of their medians, in the table's order, were 5.1, 2.7, 2.1, 1.8 and 1.8 behind the proxy
+with 12 threads, and 2.8, 1.3, 1.1, 2.1 and 1.3 direct with six. The geometric mean of the latter is 1.6. For `parcels` direct, the ranges overlapped.
+
+With `--threads 2 --targets relay,proxy --seconds 5`, a node is full. Only the third run was quiet.
+
+| | One node behind the proxy | Three | Ratio in the third run | Goal |
+| --- | --- | --- | --- | --- |
+| `ledger` | 3.5; 6.1; 8.9 | 2.5; 5.8; 7.4 | 0.84 | 1 |
+| `checkout` | 1.1; 2.7; 5.1 | 2.2; 3.7; 4.0 | 0.78 | 1.25 |
+| `parcels` | 2.3; 6.2; 9.1 | 6.2; 7.8; 8.1 | 0.90 | 1.25 |
+| `wholesale` | 2.5; 4.6; 6.6 | 6.9; 7.0; 9.5 | 1.45 | 2 |
+| `api` | 5.3; 14.0; 22.3 | 21.8; 15.9; 32.9 | 1.48 | 2 |
+| Withheld, of about 2,100 for both | 106; 14; 1 | | | |
+
+The kills were `--threads 12 --targets proxy --kill --seconds 16`, at 70% of [the manual's rates](../docs/performance.md#applications). A cell has the longest wait in the second before the kill, and then the longest after it, in ms. Most runs did not carry their rate.
+
+| | Offered | First | Second | Third | `fe6e0b84`, on a quiet machine, at 86 to 111% of that rate |
+| --- | --- | --- | --- | --- | --- |
+| `ledger` | 13,278 | 37; 749 | 114; 1,343 | 6,011; 10,149 | 15; 56 |
+| `checkout` | 7,296 | 4,697; 9,467 | 4,220; 4,318 | 7,612; 13,640 | 28; 47 |
+| `parcels` | 14,791 | 6,989; 13,028 | 2,717; 5,053 | 7,033; 10,946 | 18; 36 |
+| `wholesale` | 11,454 | 6,717; 12,259 | 1,908; 3,446 | 40; 147 | 32; 201 |
+| `api` | 41,178 | 7,954; 14,468 | 4,478; 9,281 | 4; 33 | 8; 35 |
+| Withheld, of 3,300 | | 542 | 306 | 394 | 5 |
+
+The host is the likely cause, since 0.8.0 slowed as much in the same minutes. But `bd915c7a` had no quiet run of all five, so a fault of its own is not ruled out.
+
+### The pause with full caches
+
+`scripts/kill-busiest --accounts 40000000 --cache 8GiB --fill` left 6.8 GiB of blocks on each node. At `fe6e0b84` and 14,100 to 14,200 a second, the longest waits were 1,638, 1,401 and 234 ms, **against a goal of 200**. The host withheld 4, 8 and 0 core-seconds of about 2,500.
+The kill's own second had 191, 177 and 137 ms. In the first two runs the survivors then made 10,000 to 13,500 a second for 6 s. The plain program, at its own 70% of 10,600, waited 173 ms in one run.
+The kill comes about 20 s after the load began, and [a large cache takes a minute to shadow](warm-successor.md#what-is-left). That may be the cause, but it was not traced.
+
 ## 0.7.0
 
 Did a release's worth of features cost speed? `d9ae64b6` took turns with 0.6.0 (`234857e`) and the baseline (`1acd967`) on one machine of 32 cores. Each had its own release profile, without debug information, and its own `baton bench`.
