@@ -1,7 +1,7 @@
 # The audit of 0.9.0
 
 A model that wrote none of Baton listed the promises afresh from the brief, the README and the pages on guarantees, the feed and the proxy. It then recorded clients' histories on real processes, under load and faults.
-The first round found no lost commit and no wrong answer. It found [one hang](#the-hang), which 0.8.0 did not have.
+The first round found no lost commit and no wrong answer. It found [one hang](#the-hang), which 0.8.0 did not have. [The second](#the-second-round), on the final code, found no lost commit, no wrong answer and no hang.
 
 ## The promises
 
@@ -32,7 +32,7 @@ The brief's five promises stand as they did. Guarantees 13 and 14, lasting proce
 | Subject | What is narrower |
 | --- | --- |
 | Work that goes on after a crash | Sessions are gathered by default, so one node's death can meet all of them. `nextval` also waits for the node that draws most of its values. Guarantee 4 now says both. |
-| The 5 s | New known misses: a slow host, a spared node, a stuck worker, a crowd of impatient clients, and a dead trunk, which 67042fb1 has since fixed. |
+| The 5 s | New known misses: a stuck worker and a crowd of impatient clients. A slow host, a spared node and a dead trunk have since been fixed. |
 | Idle proxied sessions | One that has had no node for 60 s ends once anybody reads `pg_stat_activity`. It was kept without limit. |
 | Forwarding | A call may be rolled back once, which leaves a gap in its sequences. |
 | Additions | On a published table, four kinds take the row's lock. |
@@ -98,7 +98,7 @@ The last has no verdict on quiet cores. A cluster whose heartbeats are late [sta
 
 ### Cases that were outdated
 
-Each fails as it stands, and a corrected copy passes. The corrections have had no second reader.
+Each fails as it stands, and a corrected copy passes. A second reader found each correction as strict as its original, for the rule that now holds.
 
 | Case | Why it fails | The copy |
 | --- | --- | --- |
@@ -107,3 +107,19 @@ Each fails as it stands, and a corrected copy passes. The corrections have had n
 | `long-insert-keeps-no-receipt` | It mutes the node before a long request, which then gets no credit on its trunk. | It mutes the node as the request's end passes. |
 | `drain-resets-a-slow-reader` | Its 40,000 rows no longer fit in the buffers. | It takes the most that fit, which was 25,000, and counts them too. |
 | `page-is-green-on-a-full-disk` | Its stand-in for a browser has no `Text`. | That has one. |
+
+## The second round
+
+This ran the same programs on a plain `--release` build of the final code, which is that of `b55e12cb`. Other tests shared the machine, whose load was about 100 on 32 cores.
+
+| Check | Result |
+| --- | --- |
+| The load, three runs | Two held. The third had no wrong answer, but **31 waits of 5 to 6.8 s.** |
+| The bank, on one storage server and on three | Passed, with longest waits of 1.3 and 1.5 s |
+| The ledger checker, on five fresh seeds and on the mix that showed the hang | Passed |
+| The real 0.8.0, rolled forward and back under load | Held |
+| 537 cases, with the six corrected copies | 532 passed at once. Four that judge a time then passed alone. `heartbeat-storm` misread a variable of the runner's, and passed without it. |
+
+In the run that failed, every statement that a node logged as taking over 3 s was `pg_current_wal_lsn()`, which waits for the feed. Its time grew from 1 s to 6 over ten seconds with three faults. That fits [the feed's slow catching up](bugs/slips-bar-all-shortcuts.md) on hot rows, which is open, and also a starved machine. Neither was proved, and the run was not repeated.
+
+The simulator ran 5,400 fresh seeds of nine kinds at `fe6e0b84`. One failed, by that same bug.

@@ -180,6 +180,7 @@ Only the skeleton's first round counts, since the other two overlapped the start
 - **Waits of seconds came with no fault too,** up to 5.3 s in the first minute. They were not traced. The worst, of 12.1 s, followed the two kills that were 2 s apart, and so the restart of two cold nodes.
 - Nodes were spared 60 times in 14 minutes, and each time buckets and homes move. Whether that helps or causes these waits was not tested.
 - One node was evicted twice with no fault, and another as it first joined, all before the counted seconds. The view changed 1,700 times, nearly always with the same members, and only under load. That was not traced either.
-- The block server that had lost its disk was not yet in sync five minutes later.
+- The block server that had lost its disk was not in sync after 4 minutes, and was after 13.
+- The books were correct, and took 6.5 minutes from all nodes. Through one proxy they had reached 1% after 90 s.
 
 The zone's loss, `baton check` and a backup were not run.
