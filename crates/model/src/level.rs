@@ -23,6 +23,8 @@ impl Level {
     pub const SECOND: Self = Self(2);
     /// That of release 0.9.
     pub const THIRD: Self = Self(3);
+    /// That of release 0.10.
+    pub const FOURTH: Self = Self(4);
 
     fn release(self) -> &'static str {
         if self == Self::SECOND { "release 0.8" } else { "the release before this one" }
