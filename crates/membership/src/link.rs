@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
-use baton_model::{Level, Levels, Member, View, ViewNumber, rehearsal};
+use baton_model::{Levels, Member, View, ViewNumber, rehearsal};
 use baton_storage::{Session, Time};
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
 use futures::future::{Either, FutureExt, select};
@@ -83,7 +83,7 @@ impl Link {
         message: &impl Serialize,
     ) -> Result<(), Overflow> {
         let Outgoing { unacked, sender, told } = &mut *self.outgoing.lock();
-        let is_timed = view.level >= Level::THIRD && !planted!("rule-27-messages-carry-no-time");
+        let is_timed = !planted!("rule-27-messages-carry-no-time");
         let encoded = unacked.push(|out| {
             let start = out.len();
             out.push(channel as u8 | if is_timed { TIMED } else { 0 });
@@ -93,7 +93,6 @@ impl Link {
                 if is_hasty { Levels::ours().newest } else { view.level }
             });
             if is_timed {
-                baton_host::observe!("written-at", Level::THIRD.0.into());
                 out.extend(storage.time().to_tell().0.to_le_bytes());
             }
             storage.vector_clock().write_news(told, out);

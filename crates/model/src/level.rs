@@ -27,7 +27,7 @@ impl Level {
     pub const FOURTH: Self = Self(4);
 
     fn release(self) -> &'static str {
-        if self == Self::SECOND { "release 0.8" } else { "the release before this one" }
+        if self == Self::THIRD { "release 0.9" } else { "the release before this one" }
     }
 
     /// Refuses a `feature` that stores or sends what only programs of the `needed` level can read,
@@ -46,7 +46,7 @@ pub struct Levels {
 
 impl Levels {
     /// This release's. A release supports its own level and the one before it.
-    pub const SUPPORTED: Self = Self { oldest: Level::SECOND, newest: Level::THIRD };
+    pub const SUPPORTED: Self = Self { oldest: Level::THIRD, newest: Level::FOURTH };
 
     /// This process's. They are [`Self::SUPPORTED`], except in a [rehearsal](crate::rehearsal).
     pub fn ours() -> Self {

@@ -147,8 +147,8 @@ impl Cluster {
             self.add_block_server(None);
         }
         if self.scenario.begins_at_the_first_level {
-            Machine::all().for_each(|machine| machine.set_releases_ahead(-1));
-            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-2));
+            Machine::all().for_each(|machine| machine.set_releases_ahead(-2));
+            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-3));
         }
         self.heal();
         if self.scenario.upgrades {

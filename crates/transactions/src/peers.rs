@@ -240,7 +240,7 @@ impl NodeState {
                 let node = self.clone();
                 self.life.spawn(async move {
                     let applied = node.take_post(post).await;
-                    let answer = applied.map(|it| it.into_answer(node.life.view().level));
+                    let answer = applied.map(|it| it.into_answer());
                     node.tell(from, &Message::Answer(id, answer));
                 });
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_host::planted;
-use baton_model::{BlockMap, Level, LifeId, View};
+use baton_model::{BlockMap, LifeId, View};
 use baton_recovery::{History, Message};
 use futures::future::{OptionFuture, join};
 
@@ -21,7 +21,7 @@ impl Cache {
         let mut has_failed = false;
         // Rule 27: the dead life's commits left their times with storage, and the masters hear them from here.
         let time = async {
-            if view.level >= Level::THIRD && !planted!("rule-27-recovery-forgets-the-time") {
+            if !planted!("rule-27-recovery-forgets-the-time") {
                 let _fenced = self.0.life.storage().tick(1).await;
             }
         };

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, until, until_true};
 use baton_log::Change;
-use baton_model::{BlockId, BlockMap, BucketId, Level, LifeId, Lsn, Page, View, ViewNumber};
+use baton_model::{BlockId, BlockMap, BucketId, LifeId, Lsn, Page, View, ViewNumber};
 use baton_recovery::{LogIndex, Message};
 use futures::future::select;
 use futures::{StreamExt, stream};
@@ -119,10 +119,7 @@ impl Cache {
 
     pub(crate) async fn keep_shadows(self) {
         let (life, standby) = (&self.0.life, &self.0.recovery.standby);
-        let is_fit = |&host: &LifeId| {
-            let view = life.view();
-            view.level >= Level::THIRD && view.has(host) && host != life.id()
-        };
+        let is_fit = |&host: &LifeId| life.view().has(host) && host != life.id();
         loop {
             let host =
                 until(&standby.was_named, || standby.named_within(NAMED).filter(is_fit)).await;

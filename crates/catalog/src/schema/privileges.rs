@@ -151,11 +151,6 @@ impl Acl {
         self.0.iter().any(|item| item.grantee == role || item.grantor == Some(role))
     }
 
-    /// Whether it has only what programs below level 3 understand.
-    pub fn is_plain(&self) -> bool {
-        self.0.iter().all(|item| *item == AclItem::plain(item.grantee, item.privileges))
-    }
-
     pub fn grant(&mut self, grantee: Oid, privileges: Privileges) {
         self.add(AclItem::plain(grantee, privileges));
     }

@@ -112,11 +112,6 @@ impl Predefined {
     pub const fn oid(self) -> Oid {
         self as Oid
     }
-
-    /// Whether programs below level 3 lack the role of this name.
-    pub fn is_new(name: &str) -> bool {
-        Self::NAMED.iter().any(|it| it.1 == name && it.0 != Self::DatabaseOwner)
-    }
 }
 
 impl Role {

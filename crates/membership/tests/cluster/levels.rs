@@ -19,7 +19,7 @@ use futures::future::{Either, select};
 
 use crate::harness::{for_seeds, ms, secret};
 
-/// Releases, counted from this one. They have level 1, 2, 3 and 4 as their newest.
+/// Releases, counted from this one. They have level 2, 3, 4 and 5 as their newest.
 const OLDER: i32 = -2;
 const OLD: i32 = -1;
 const NEW: i32 = 0;
@@ -149,7 +149,7 @@ async fn run_node(config: Config) -> String {
 fn a_new_database_starts_at_the_newest_level() {
     baton_simhost::run(1, async {
         let cluster = Mixture::start(NEW).await;
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Already(Level(3))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Already(Level(4))));
     });
 }
 
@@ -159,9 +159,9 @@ async fn go_forward_back_and_forward() {
     cluster.roll([a, b, c, x, y], NEW).await;
     cluster.roll([y, c], OLD).await;
     let behind = vec![format!("the mirror at {}", c.address(1)), "node 1".to_owned()];
-    let refusal = FinalizeError::Behind { level: Level(3), behind };
+    let refusal = FinalizeError::Behind { level: Level(4), behind };
     assert_eq!(cluster.finalize().await, Err(refusal), "a process was left behind");
-    assert_eq!(cluster.settle().await, Level(2));
+    assert_eq!(cluster.settle().await, Level(3));
 
     cluster.roll([y], NEW).await;
     c.kill();
@@ -169,10 +169,10 @@ async fn go_forward_back_and_forward() {
     cluster.roll([c], NEW).await;
     let members = async || cluster.operator(NEW).await.unwrap().view().await.members.clone();
     let before = members().await;
-    assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
-    assert_eq!((cluster.settle().await, members().await), (Level(3), before));
+    assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(4))));
+    assert_eq!((cluster.settle().await, members().await), (Level(4), before));
     cluster.all().for_each(|machine| cluster.run(machine, NEWER));
-    assert_eq!(cluster.settle().await, Level(3));
+    assert_eq!(cluster.settle().await, Level(4));
 }
 
 #[test]
@@ -190,7 +190,7 @@ fn the_level_is_not_raised_on_the_last_word_of_a_block_server_that_has_died() {
         let refusal = FinalizeError::Unreachable(server.address(1).to_string());
         assert_eq!(cluster.finalize().await, Err(refusal));
         cluster.roll([server], NEW).await;
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(4))));
     });
 }
 
@@ -211,7 +211,7 @@ fn the_level_is_not_raised_while_an_older_program_follows_the_logs() {
         }
         new.begin().await.unwrap();
         old.release().await.unwrap();
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(4))));
     });
 }
 
@@ -233,7 +233,7 @@ fn an_older_program_that_has_stopped_following_is_waited_out() {
         let refusal = finalize_patiently(&new, || {}).await.unwrap_err().to_string();
         assert!(refusal.contains("an archive"), "{refusal}");
         drop(following);
-        assert_eq!(finalize_patiently(&new, || {}).await, Ok(Finalized::Raised(Level(3))));
+        assert_eq!(finalize_patiently(&new, || {}).await, Ok(Finalized::Raised(Level(4))));
     });
 }
 
@@ -298,7 +298,7 @@ fn a_process_that_goes_back_while_the_level_is_raised_never_runs_above_its_own()
         };
         match futures::join!(finalize(&operator), go_back).0 {
             Ok(_) => cluster.assert_refused(victim, "this program is too old").await,
-            Err(_) => assert_eq!(cluster.settle().await, Level(2)),
+            Err(_) => assert_eq!(cluster.settle().await, Level(3)),
         }
     });
 }
@@ -309,7 +309,7 @@ fn contents(machine: Machine) -> impl PartialEq {
 }
 
 #[test]
-fn a_running_cluster_of_the_first_level_refuses_this_release_and_names_the_step() {
+fn a_running_cluster_of_the_second_level_refuses_this_release_and_names_the_step() {
     for running in [OLDER, OLD] {
         baton_simhost::run(1, async move {
             let cluster = Mixture::start_with(Some(Machine::new("blocks")), OLDER).await;
@@ -320,7 +320,7 @@ fn a_running_cluster_of_the_first_level_refuses_this_release_and_names_the_step(
                 cluster.run(machine, NEW);
                 sleep(ms(3000)).await;
                 let words = cluster.last_words.borrow()[&machine].clone();
-                assert!(words.contains("release 0.8 and run its `baton finalize`"), "{words}");
+                assert!(words.contains("release 0.9 and run its `baton finalize`"), "{words}");
                 assert!(contents(machine) == before, "the folder was changed");
                 cluster.roll([machine], running).await;
             }
@@ -337,13 +337,13 @@ fn a_running_cluster_of_the_first_level_refuses_this_release_and_names_the_step(
             cluster.run(mirror, NEW);
             cluster.assert_refused(mirror, "this program is too new").await;
             cluster.mirrors.into_iter().for_each(|it| cluster.run(it, running));
-            assert_eq!(cluster.settle().await, Level::FIRST);
+            assert_eq!(cluster.settle().await, Level::SECOND);
         });
     }
 }
 
 #[test]
-fn a_stopped_database_of_the_first_level_rises_to_the_second_whenever_it_crashes() {
+fn a_stopped_database_of_the_second_level_rises_to_the_third_whenever_it_crashes() {
     for_seeds(|| async {
         let cluster = Mixture::start_with(Some(Machine::new("blocks")), OLDER).await;
         for _ in 0..4 {
@@ -352,10 +352,10 @@ fn a_stopped_database_of_the_first_level_rises_to_the_second_whenever_it_crashes
             sleep(ms(baton_host::random_u64() % 150)).await;
             assert_eq!(*cluster.last_words.borrow(), BTreeMap::new());
         }
-        assert_eq!(cluster.settle().await, Level::SECOND);
+        assert_eq!(cluster.settle().await, Level::THIRD);
         cluster.roll(cluster.all(), OLD).await;
         cluster.roll(cluster.all(), NEW).await;
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level::THIRD)));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level::FOURTH)));
     });
 }
 
@@ -370,13 +370,13 @@ fn a_mirror_that_dies_while_the_level_rises_follows_the_others() {
         late.kill();
         sleep(ms(3000)).await;
         cluster.run(late, NEW);
-        assert_eq!(cluster.settle().await, Level::SECOND);
+        assert_eq!(cluster.settle().await, Level::THIRD);
     });
 }
 
 /// The new mirror starts first, and so can't tell that the others are of the last release.
 #[test]
-fn a_mirror_that_starts_before_a_cluster_of_the_first_level_does_not_break_it() {
+fn a_mirror_that_starts_before_a_cluster_of_the_second_level_does_not_break_it() {
     for_seeds(|| async {
         let cluster = Mixture::start(OLDER).await;
         let first = cluster.mirrors[0];
@@ -386,6 +386,6 @@ fn a_mirror_that_starts_before_a_cluster_of_the_first_level_does_not_break_it() 
         cluster.all().filter(|it| *it != first).for_each(|machine| cluster.run(machine, OLD));
         sleep(ms(3000)).await;
         cluster.run(first, OLD);
-        assert!(cluster.settle().await <= Level::SECOND);
+        assert!(cluster.settle().await <= Level::THIRD);
     });
 }

@@ -5,7 +5,7 @@ use baton_simhost::times_reached;
 use crate::forwarding::{ADD, client_away_from_home};
 use crate::hot_rows::{payment, sender_of_errands};
 use crate::raw::{Raw, extended, query, sync};
-use crate::stage::{Stage, millis, tell, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell};
 use crate::standing::{call, parse, synced};
 
 /// Takes the entries so far, and keeps those that have each of these parts.
@@ -176,15 +176,6 @@ fn a_home_runs_only_what_has_been_entered() {
             assert_eq!(take(stage, &["UPDATE card", "public.card"]).len(), 1);
         });
     }
-}
-
-#[test]
-fn the_setting_waits_for_nodes_that_know_it() {
-    tell_at_the_level_before(async |stage| {
-        for sql in ["SET log_statement = 'all'", "ALTER ROLE baton SET log_statement = 'mod'"] {
-            assert_eq!(stage.client().await.say(sql).await, "E(55000) Z(I)");
-        }
-    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 
 use crate::moves::shares;
 use crate::raw::Raw;
-use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell, tell_against};
 
 const CLIENTS: usize = 12;
 
@@ -152,24 +152,6 @@ fn they_stay_spread_if_the_operator_says_so() {
         let mut clients = neighbours(stage).await;
         keep_busy(&mut clients, (add, 2), millis(1500)).await;
         assert_eq!(shares(&mut clients).await, [4, 4, 4]);
-    });
-}
-
-#[test]
-fn before_finalize_only_those_that_queue_for_a_row_meet() {
-    tell_at_the_level_before(async |stage| {
-        let mut clients = neighbours(stage).await;
-        keep_busy(&mut clients, (add, 2), millis(2000)).await;
-        assert_eq!(shares(&mut clients).await, [4, 4, 4]);
-        let pay = async |client: &mut Raw| {
-            for _ in 0..50 {
-                client.say(&format!("BEGIN; {}", add(1))).await;
-                millis(5).await;
-                client.say("COMMIT").await;
-            }
-        };
-        join_all(clients.iter_mut().map(pay)).await;
-        assert!(shares(&mut clients).await.contains(&CLIENTS));
     });
 }
 

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use futures::future::join_all;
 
 use crate::raw::{Raw, query, sync};
-use crate::stage::{millis, tell, tell_against, tell_at_the_level_before, tell_once, within};
+use crate::stage::{millis, tell, tell_against, tell_at_the_second_level, tell_once, within};
 use crate::standing::{call, parse};
 
 pub async fn shares(clients: &mut [Raw]) -> [usize; 3] {
@@ -63,7 +63,7 @@ fn a_node_that_joins_gets_its_share_but_no_session_that_holds_something() {
 
 #[test]
 fn each_node_without_trunks_has_spare_connections_for_its_part_of_anothers_sessions() {
-    tell_at_the_level_before(async |stage| {
+    tell_at_the_second_level(async |stage| {
         let mut clients = join_all((0..12).map(|_| stage.client())).await;
         // By then the nodes have closed the first ones.
         millis(70_000).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::PASSWORD;
 use crate::raw::{Raw, opening, query, startup};
 use crate::stage::{
-    Stage, millis, tell, tell_against, tell_at_the_level_before, tell_in_release, within,
+    Stage, millis, tell, tell_against, tell_at_the_second_level, tell_in_release, within,
 };
 
 const PID: &str = "SELECT pg_backend_pid()";
@@ -29,15 +29,15 @@ impl Stage {
     }
 
     async fn roll(&self) {
-        self.proxy.machine.set_releases_ahead(0);
-        baton_simhost::Machine::current().set_releases_ahead(0);
+        self.proxy.machine.set_releases_ahead(-1);
+        baton_simhost::Machine::current().set_releases_ahead(-1);
         self.cluster.storage.kill();
-        self.cluster.storage.set_releases_ahead(0);
+        self.cluster.storage.set_releases_ahead(-1);
         baton_testbed::Cluster::on(self.cluster.storage, 8192, Default::default(), |it| it);
         millis(3000).await;
         for node in &self.nodes {
             node.stop().await;
-            node.machine.set_releases_ahead(0);
+            node.machine.set_releases_ahead(-1);
             self.restart_the_dead().await;
         }
     }
@@ -283,7 +283,7 @@ fn no_life_issues_an_id_again() {
 
 #[test]
 fn a_session_from_before_finalize_keeps_its_id_and_is_listed_from_then_on() {
-    tell_at_the_level_before(async |stage| {
+    tell_at_the_second_level(async |stage| {
         let (mut client, _) = stage.worker().await;
         stage.roll().await;
         let pid = client.value(PID).await;
@@ -311,7 +311,7 @@ fn it_is_not_left_out_until_storage_has_confirmed_the_first_listings_note() {
 }
 
 fn list_on_stalled_storage(bug: Option<&str>) {
-    tell_in_release(-1, 0, bug, async move |stage| {
+    tell_in_release(-2, 0, bug, async move |stage| {
         let (mut client, _) = stage.worker().await;
         stage.roll().await;
         let pid = client.value(PID).await;
@@ -344,7 +344,7 @@ fn it_does_come_back_if_nobody_has_listed_the_sessions() {
 }
 
 fn miss_finalize(is_left_out: bool, bug: Option<&str>) {
-    tell_in_release(-1, 0, bug, async move |stage| {
+    tell_in_release(-2, 0, bug, async move |stage| {
         let (mut client, _) = stage.worker().await;
         stage.roll().await;
         let pid = client.value(PID).await;

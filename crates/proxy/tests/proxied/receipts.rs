@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use crate::raw::{Raw, extended, query};
-use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_second_level};
 use crate::standing::{call, parse, synced};
 
 async fn is_stored(stage: &Stage, text: &str) -> bool {
@@ -85,22 +85,22 @@ fn nor_does_one_of_a_direct_client() {
     });
 }
 
-/// Gives storage and the nodes this release. The proxy keeps the one before.
+/// Gives storage and the nodes the release of level 3. The proxy keeps the one before.
 async fn roll(stage: &Stage) {
     stage.cluster.storage.kill();
-    stage.cluster.storage.set_releases_ahead(0);
+    stage.cluster.storage.set_releases_ahead(-1);
     baton_testbed::Cluster::on(stage.cluster.storage, 8192, Default::default(), |it| it);
     millis(3000).await;
     for (number, node) in stage.nodes.iter().enumerate() {
         node.stop().await;
-        node.machine.set_releases_ahead(0);
+        node.machine.set_releases_ahead(-1);
         stage.start_node(number);
         millis(3000).await;
     }
 }
 
 async fn finalize(stage: &Stage) {
-    baton_simhost::Machine::current().set_releases_ahead(0);
+    baton_simhost::Machine::current().set_releases_ahead(-1);
     let (address, secret) = (stage.cluster.storage_address(), baton_testbed::secret());
     let storage = baton_storage::Storage::connect(&address, &secret).await.unwrap();
     baton_membership::finalize(&storage).await.unwrap();
@@ -108,7 +108,7 @@ async fn finalize(stage: &Stage) {
 
 #[test]
 fn replies_from_before_the_upgrade_are_wiped_and_open_sessions_encrypt_theirs() {
-    tell_at_the_level_before(async |stage| {
+    tell_at_the_second_level(async |stage| {
         let mut clients = join_all((0..3).map(|_| stage.client())).await;
         clients[0].ask(&indiscreet("ofthedead", 1)).await;
         roll(stage).await;
@@ -135,7 +135,7 @@ fn replies_from_before_the_upgrade_are_wiped_and_open_sessions_encrypt_theirs() 
 
 #[test]
 fn a_reply_that_is_lost_as_the_level_rises_is_still_given() {
-    tell_at_the_level_before(async |stage| {
+    tell_at_the_second_level(async |stage| {
         let mut client = stage.client().await;
         roll(stage).await;
         let node = stage.node_of(&mut client).await;

@@ -73,8 +73,12 @@ pub fn tell_at_the_level_before(story: impl AsyncFn(&Stage) + 'static) {
     tell_in_release(-1, 0, None, story);
 }
 
-pub fn tell_at_the_first_level(story: impl AsyncFn(&Stage) + 'static) {
+pub fn tell_at_the_second_level(story: impl AsyncFn(&Stage) + 'static) {
     tell_in_release(-2, 0, None, story);
+}
+
+pub fn tell_at_the_first_level(story: impl AsyncFn(&Stage) + 'static) {
+    tell_in_release(-3, 0, None, story);
 }
 
 pub fn tell_in_release(

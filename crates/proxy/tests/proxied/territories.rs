@@ -7,7 +7,7 @@ use baton_simhost::times_reached;
 use futures::future::join_all;
 
 use crate::raw::{Raw, extended};
-use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
+use crate::stage::{Stage, millis, tell, tell_against};
 use crate::standing::synced;
 
 /// All shops lie in one leaf, and all tills in another.
@@ -151,13 +151,5 @@ fn a_terminal_that_sends_statement_by_statement_moves_to_its_shop() {
         let territories = nodes.chunk_by(|a, b| a == b).count();
         assert!(territories == 3 && (0..3).all(|it| nodes.contains(&it)), "{nodes:?}");
         assert_eq!(pool[0].value("SELECT sum(sales) FROM till").await, "4500");
-    });
-}
-
-#[test]
-fn before_finalize_there_are_no_territories() {
-    tell_at_the_level_before(async |stage| {
-        sell(&mut pool(stage).await, &["sell"], millis(2000)).await;
-        assert_eq!(times_reached("territories: the work is divided"), 0);
     });
 }

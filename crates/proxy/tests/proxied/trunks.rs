@@ -6,7 +6,7 @@ use futures::future::join_all;
 use crate::moves::shares;
 use crate::raw::{Raw, message, query, startup};
 use crate::stage::{
-    Stage, millis, tell, tell_against, tell_at_the_level_before, tell_in_release, within,
+    Stage, millis, tell, tell_against, tell_at_the_second_level, tell_in_release, within,
 };
 
 impl Stage {
@@ -227,8 +227,8 @@ fn a_transaction_outlasts_a_cut_of_every_trunk() {
 
 #[test]
 fn a_proxy_and_nodes_of_different_releases_do_without_trunks() {
-    for (proxy, nodes) in [(0, -1), (-1, 0)] {
-        tell_at_the_level_before(async move |stage| {
+    for (proxy, nodes) in [(-1, -2), (-2, -1)] {
+        tell_at_the_second_level(async move |stage| {
             stage.proxy.stop().await;
             stage.proxy.machine.set_releases_ahead(proxy);
             stage.start_proxy();
@@ -248,7 +248,7 @@ fn a_proxy_and_nodes_of_different_releases_do_without_trunks() {
 
 #[test]
 fn a_session_counts_for_one_open_file_on_a_trunk_and_for_two_without() {
-    for (ahead, most) in [(0, 20), (-1, 10)] {
+    for (ahead, most) in [(0, 20), (-2, 10)] {
         tell_in_release(ahead, 0, None, async move |stage| {
             stage.proxy.stop().await;
             stage.start_proxy_as(|config| baton_proxy::Config { files: 284, ..config });

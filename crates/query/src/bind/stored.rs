@@ -454,10 +454,6 @@ impl Binder<'_, '_> {
     /// The type that a name stands for. In stored text, it is the one that it first stood for.
     pub(crate) fn written_type(&mut self, written: &ast::TypeName) -> Result<Declared> {
         let resolved = self.type_as_recorded(written)?;
-        if resolved.ty.element().unwrap_or(resolved.ty) == Type::PgLsn {
-            let level = self.env.access().transaction().connection().database().level();
-            level.allow(baton_model::Level::THIRD, "the type pg_lsn")?;
-        }
         if resolved.object().is_some()
             && let BaseType::Named(_, name) = &written.base
             && let Some(recording) = self.recorder()

@@ -37,7 +37,7 @@ async fn call(stage: &Stage, node: usize, number: usize) {
 }
 
 async fn upgrade_the_nodes(stage: &Stage) {
-    stage.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
+    stage.machines().into_iter().for_each(|node| node.set_releases_ahead(-2));
     cold_start(stage).await;
     stage.mirrors_whole().await;
 }

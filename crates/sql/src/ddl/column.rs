@@ -48,7 +48,6 @@ pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
 pub(super) async fn admit_field_type(env: &Env, column: &Column) -> Result<()> {
     let Column { name, ty, .. } = column;
     let element = ty.element().unwrap_or(*ty);
-    require_level(env, column)?;
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         return Err(sql_error!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {ty}"));
     }
@@ -56,14 +55,6 @@ pub(super) async fn admit_field_type(env: &Env, column: &Column) -> Result<()> {
         Some(oid) => env.access.pin(oid).await,
         None => Ok(()),
     }
-}
-
-/// A member of an earlier release could not read a definition that has a later type.
-pub(super) fn require_level(env: &Env, Column { ty, .. }: &Column) -> Result<()> {
-    if ty.element().unwrap_or(*ty) == Type::PgLsn {
-        env.require_level(baton_model::Level::THIRD, "the type pg_lsn")?;
-    }
-    Ok(())
 }
 
 /// The type of this name. A user's type keeps the name until the transaction ends.

@@ -6,7 +6,6 @@ use baton_catalog::{
     Check, ForeignKey, Index, IndexKind, IndexPart, IndexState, Key, Privileges, ReferentialAction,
     Relation, Table,
 };
-use baton_model::Level;
 use baton_query::Purpose;
 use baton_syntax::{Constraint, ConstraintKind, Reference};
 use baton_transactions::TableLock;
@@ -342,9 +341,8 @@ impl Draft<'_> {
         let dropped: Vec<_> = self.table.foreign_keys.extract_if(.., |key| test(key)).collect();
         for key in dropped {
             // An inherited key acts only through its origin, so the parent's users need not know at once that
-            // it is gone. Nodes at the first level do expect to find every child on the list.
-            let is_unused = self.table.origin_of(key.oid).is_some()
-                && self.env.service.life.view().level >= Level::SECOND;
+            // it is gone.
+            let is_unused = self.table.origin_of(key.oid).is_some();
             let lock = match is_unused {
                 true => TableLock::ShareUpdateExclusive,
                 false => TableLock::AccessExclusive,

@@ -60,8 +60,6 @@ fn require_right_to_default(env: &Env, name: &str) -> Result<()> {
 pub(super) fn check(env: &Env, name: &str, values: &[String]) -> Result<(String, Option<String>)> {
     let (mut trial, value) = (env.session.settings.borrow().clone(), join_values(name, values)?);
     Settings::require_right(env.access.role(), name, &env.access.directory())?;
-    let level = env.service.life.view().level;
-    value.as_ref().map_or(Ok(()), |value| Settings::require_level(level, name, value))?;
     trial.set(name, value.as_deref(), SettingScope::Session, &env.access.directory())?;
     let (name, _) = trial.get(name)?;
     if name == "session_authorization" {

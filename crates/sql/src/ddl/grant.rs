@@ -7,7 +7,6 @@ use baton_catalog::{
     Acl, DefaultPrivileges, Named, ObjectClass, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation,
     RoleChange, Routine,
 };
-use baton_model::Level;
 use baton_syntax::{Grant, GrantTarget, Name};
 use baton_transactions::Wait;
 use baton_values::{Oid, Result, SqlError, sql_error};
@@ -170,11 +169,9 @@ impl Parties {
     }
 }
 
-/// They store no privileges, so their schema keeps the right to read them all. Release 0.7 would
-/// show that as the schema's own, which `pg_dump` can't read.
+/// They store no privileges, so their schema keeps the right to read them all.
 fn may_change_system_tables(env: &Env) -> bool {
     env.access.directory().is_superuser(env.access.role())
-        && env.service.life.view().level >= Level::SECOND
 }
 
 async fn closes_authid(env: &Env, grant: &Grant, name: &Name) -> Result<bool> {
@@ -262,8 +259,6 @@ impl Change<'_> {
             return Err(sql_error!(INVALID_GRANT_OPERATION, "{message}"));
         } else if grant.revoke && grantees.contains(&creator) {
             return Err(change::revoked_from_owner());
-        } else if grant.has_option {
-            env.require_level(Level::THIRD, "a grant option")?;
         }
         let wanted = self.among(grant.privileges, class.all_privileges())?;
         grantees.iter().try_for_each(|grantee| self.item(*grantee, wanted).map(drop))?;

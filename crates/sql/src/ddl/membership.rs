@@ -1,7 +1,6 @@
 //! `GRANT` and `REVOKE` of roles.
 
-use baton_catalog::{Membership, RoleChange, SUPERUSER};
-use baton_model::Level;
+use baton_catalog::{Membership, RoleChange};
 use baton_syntax::Grant;
 use baton_values::{Oid, Result, sql_error};
 
@@ -94,11 +93,7 @@ fn new_terms(
                 env.notice(sql_error!(SUCCESSFUL_COMPLETION, "{message}"));
                 return Ok(None);
             }
-            if is_admin {
-                env.require_level(Level::THIRD, "WITH ADMIN OPTION")?;
-            }
-            let is_kept = env.service.life.view().level >= Level::THIRD;
-            Some(Some(Membership { grantor: if is_kept { grantor } else { SUPERUSER }, is_admin }))
+            Some(Some(Membership { grantor, is_admin }))
         }
     })
 }

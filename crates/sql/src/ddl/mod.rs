@@ -193,7 +193,7 @@ async fn alter(
             sequence::alter(env, &sequence, options).await
         }
         (&Alteration::ViewOptions(options), Named::Relation(Relation::View(view))) => {
-            env.access.save(view::with_options(env, (*view).clone(), options)?).await
+            env.access.save(view::with_options((*view).clone(), options)).await
         }
         (how, named) => rename::relation(env, named, how).await,
     }

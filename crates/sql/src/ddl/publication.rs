@@ -3,7 +3,6 @@
 use baton_catalog::{
     Actions, Database, IndexState, OrSqlError, Privileges, Publication, Relation, ReplicaIdentity,
 };
-use baton_model::Level;
 use baton_query::Existence;
 use baton_syntax::Name;
 use baton_syntax::code::{PublicationChange, PublicationCommand};
@@ -14,7 +13,6 @@ use super::{Draft, Env, owned_table, require_owner, role, skip_or_fail};
 use crate::replication::{briefly, no_publication};
 
 pub(super) async fn run(env: &Env, command: &PublicationCommand) -> Result<()> {
-    env.require_level(Level::THIRD, "a publication")?;
     // The lock holds up whoever creates a table, so the right to it comes first.
     require_right(env, command).await?;
     env.access.lock_publishing().await?;
@@ -238,9 +236,6 @@ impl Draft<'_> {
         identity: ReplicaIdentity,
         index: Option<&str>,
     ) -> Result<()> {
-        if identity != ReplicaIdentity::Default {
-            self.env.require_level(Level::THIRD, "REPLICA IDENTITY")?;
-        }
         let index = index.map(|name| self.identifying_index(name)).transpose()?;
         (self.table.publishing.identity, self.table.publishing.index) = (identity, index);
         Ok(())

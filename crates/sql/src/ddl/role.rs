@@ -4,7 +4,6 @@
 use baton_catalog::{
     Access, Acl, Directory, Predefined, Role, RoleChange, SUPERUSER, ScramVerifier,
 };
-use baton_model::Level;
 use baton_syntax::{Alteration, RoleOption};
 use baton_transactions::Sight;
 use baton_values::{Oid, Result, SqlError, Type, parse_text, sql_error};
@@ -22,16 +21,12 @@ pub(super) fn resolve(env: &Env, name: &str) -> Result<Oid> {
     match name {
         "current_user" | "current_role" => Ok(env.access.role()),
         "session_user" => Ok(env.session.settings.borrow().current.session_role),
-        _ => {
-            if Predefined::is_new(name) {
-                env.require_level(Level::THIRD, "a predefined role")?;
-            }
-            env.access
-                .directory()
-                .role_named(name)
-                .map(|role| role.oid)
-                .ok_or_else(|| no_role(name))
-        }
+        _ => env
+            .access
+            .directory()
+            .role_named(name)
+            .map(|role| role.oid)
+            .ok_or_else(|| no_role(name)),
     }
 }
 
@@ -160,18 +155,6 @@ async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) ->
     if oid == SUPERUSER && !new.superuser {
         return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "the first superuser must stay one"));
     }
-    let level = env.service.life.view().level;
-    // A superuser has these rights anyway, and `pg_dumpall` lists them.
-    if new.superuser && level < Level::THIRD {
-        (new.creates_roles, new.replicates) = (false, false);
-    }
-    let recent = [
-        (new.creates_roles, "CREATEROLE"),
-        (new.replicates, "REPLICATION"),
-        (new.valid_until.is_some(), "VALID UNTIL"),
-        (new.connection_limit.is_some(), "a role's CONNECTION LIMIT"),
-    ];
-    recent.iter().filter(|it| it.0).try_for_each(|it| level.allow(Level::THIRD, it.1))?;
     if new != old {
         change(env, oid, |role| *role = new).await?;
     }

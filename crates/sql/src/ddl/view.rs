@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use baton_catalog::{Column, Header, Named, Relation, View};
-use baton_model::Level;
 use baton_query::QueryResults;
 use baton_syntax::{CreateView, Kind, Name, ViewOptions};
 use baton_transactions::{TableLock, Wait};
@@ -21,7 +20,6 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         return Err(SqlError::unsupported("a view that locks or changes rows"));
     }
     let columns = result_columns(&plan, &create.columns)?;
-    columns.iter().try_for_each(|column| super::column::require_level(env, column))?;
     let view = View {
         header: header(env, create, &plan, &columns).await?,
         query: stored::query(env, &create.text).await?,
@@ -32,7 +30,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         security_invoker: false,
         security_barrier: false,
     };
-    let mut view = with_options(env, view, create.options)?;
+    let mut view = with_options(view, create.options);
     if !binds(env, &view).await? {
         return Err(SqlError::unsupported("storing this query as a view"));
     }
@@ -64,13 +62,10 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     super::require_own_type_name(env, &header).await
 }
 
-pub(super) fn with_options(env: &Env, mut view: View, options: ViewOptions) -> Result<View> {
+pub(super) fn with_options(mut view: View, options: ViewOptions) -> View {
     view.security_invoker = options.security_invoker.unwrap_or(view.security_invoker);
     view.security_barrier = options.security_barrier.unwrap_or(view.security_barrier);
-    if view.security_barrier {
-        env.require_level(Level::THIRD, "security_barrier")?;
-    }
-    Ok(view)
+    view
 }
 
 /// That of the view that is being replaced, or else a new one.

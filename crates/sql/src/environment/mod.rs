@@ -346,9 +346,6 @@ impl Environment {
         }
         let before = self.session.modes();
         Settings::require_right(self.access.role(), name, &self.access.directory())?;
-        value.map_or(Ok(()), |it| {
-            Settings::require_level(self.service.life.view().level, name, it)
-        })?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
         self.apply_settings();
         self.local.handle.activity.lock().application =
@@ -362,11 +359,6 @@ impl Environment {
             Some(oid) => Err(sql_error!(UNDEFINED_OBJECT, "the enum with OID {oid} was dropped")),
             None => Ok(()),
         }
-    }
-
-    /// Fails unless every node that may join would understand what a `feature` stores.
-    pub fn require_level(&self, level: baton_model::Level, feature: &'static str) -> Result<()> {
-        Ok(self.service.life.view().level.allow(level, feature)?)
     }
 
     /// Whether the session's role has the rights of a predefined one.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Access, Catalog, OrSqlError};
-use baton_model::Level;
 use baton_pgoutput::Lsn;
 use baton_transactions::feed::{Claim, Position, Refusal};
 use baton_transactions::{Isolation, Need, Statement, Timeouts};
@@ -146,7 +145,6 @@ impl Environment {
         is_temporary: bool,
     ) -> Result<(Position, Statement)> {
         require_right(self)?;
-        self.require_level(Level::THIRD, "a replication slot")?;
         check_name(name)?;
         if plugin != "pgoutput" {
             return Err(SqlError::unsupported(format_args!("the output plugin \"{plugin}\"")));

@@ -40,9 +40,6 @@ impl Session {
             !matches!(name, "database" | "options" | "replication") && !name.starts_with("_pq_.")
         };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
-        for (name, value) in &settings {
-            Settings::require_level(service.life.view().level, name, value)?;
-        }
         let env = Self::enter(engine, service, role, database, None).await?;
         require_room(&env, role).await?;
         let (directory, mut warnings) = (env.access.directory(), Vec::new());

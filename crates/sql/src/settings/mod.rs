@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use baton_catalog::{Directory, Role, Viewpoint};
 use baton_host::Keepalive;
-use baton_model::Level;
 use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
 use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
@@ -322,26 +321,6 @@ impl Settings {
         {
             let denied = format!("permission denied to set parameter \"{name}\"");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
-        }
-        Ok(())
-    }
-
-    /// Fails unless every node that may get the session's work would obey this value. A guest of 0.8.0
-    /// would take any `session_replication_role` without a word, and fire the triggers all the same.
-    pub fn require_level(level: Level, name: &str, value: &str) -> Result<()> {
-        if name.eq_ignore_ascii_case("session_replication_role")
-            && !value.eq_ignore_ascii_case("origin")
-        {
-            level.allow(Level::THIRD, "session_replication_role")?;
-        }
-        if name.eq_ignore_ascii_case(Audited::SETTING) {
-            level.allow(Level::THIRD, Audited::SETTING)?;
-        }
-        if is_role(name) && baton_catalog::Predefined::is_new(value) {
-            level.allow(Level::THIRD, "a predefined role")?;
-        }
-        if [KEEP_SIZE, "wal_sender_timeout"].iter().any(|it| it.eq_ignore_ascii_case(name)) {
-            level.allow(Level::THIRD, "a setting of replication")?;
         }
         Ok(())
     }

@@ -120,16 +120,12 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
     Ok(())
 }
 
-/// The most frequent come first. Below level 3 it has only this node's.
+/// The most frequent come first.
 pub async fn unforwarded(env: &Environment, out: &mut Output) -> Result<()> {
     let mut counts = Vec::new();
-    if env.service.life.view().level < baton_model::Level::THIRD {
-        counts = env.local.engine.statements.unforwarded();
-    } else {
-        for (_, answer) in env.ask_all(Question::Unforwarded).await? {
-            let Answer::Unforwarded(more) = answer else { continue };
-            counts.extend(more);
-        }
+    for (_, answer) in env.ask_all(Question::Unforwarded).await? {
+        let Answer::Unforwarded(more) = answer else { continue };
+        counts.extend(more);
     }
     let mut sums = std::collections::BTreeMap::new();
     for count in counts {

@@ -1,6 +1,6 @@
 //! The views of what each database does, on all nodes together.
 
-use baton_model::{HashMap, Level};
+use baton_model::HashMap;
 use baton_values::{Oid, Result};
 
 use super::table::{Output, row, set};
@@ -8,7 +8,6 @@ use crate::engine::{Answer, DatabaseUsage, Question};
 use crate::environment::Environment;
 
 pub async fn usage(env: &Environment, out: &mut Output) -> Result<()> {
-    env.require_level(Level::THIRD, "pg_stat_database")?;
     let (mut sums, mut sessions) = (HashMap::<Oid, DatabaseUsage>::default(), HashMap::default());
     for (_, answer) in env.ask_all(Question::Databases).await? {
         let Answer::Databases(counts) = answer else { continue };

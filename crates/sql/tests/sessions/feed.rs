@@ -8,7 +8,6 @@ use baton_pgoutput::{Datum, Frame, Lsn, Message, Time, Tuple};
 use baton_sql::Request;
 
 use crate::harness::*;
-use crate::rolls::{begin_roll, end_roll};
 
 pub const SLOT: &str = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
 const STATUS: &str = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
@@ -544,31 +543,6 @@ fn what_is_wrong_or_not_built_is_refused() {
         }
         let physical = node.connect_with(&[("user", "baton"), ("replication", "true")]).await;
         assert_eq!(physical.err().unwrap().state.to_string(), "0A000");
-    });
-}
-
-#[test]
-fn nothing_is_published_before_the_level_is_raised() {
-    baton_simhost::run(1, async {
-        let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, "CREATE TABLE t (id int)").await;
-        let mut session = new.connect().await;
-        let statements = [
-            "CREATE PUBLICATION p FOR ALL TABLES",
-            "ALTER TABLE t REPLICA IDENTITY FULL",
-            "CREATE TABLE positions (at pg_lsn)",
-            "CREATE VIEW slots AS TABLE pg_replication_slots",
-            SLOT,
-        ];
-        for sql in statements {
-            assert!(session.ask(sql).await.starts_with("ERROR"), "{sql}");
-        }
-        end_roll(&cluster, old).await;
-        for sql in statements {
-            session.run(sql).await;
-        }
-        session.run("INSERT INTO t VALUES (1)").await;
-        assert_eq!(drain(&new).await, "{ t(*id) +t:1 }");
     });
 }
 

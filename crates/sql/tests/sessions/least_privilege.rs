@@ -1,6 +1,5 @@
 //! Rights that are passed on or held in part, where a script can't compare them: across sessions, nodes and levels.
 
-use baton_simhost::Machine;
 use futures::future::join;
 
 use crate::across_nodes::with_two;
@@ -8,44 +7,6 @@ use crate::harness::*;
 use crate::observing::{ACCOUNTS, guest};
 
 const DENIED: &str = "ERROR:  42501";
-
-#[test]
-fn what_an_earlier_release_would_misread_waits_for_level_3() {
-    baton_simhost::run(1, async {
-        let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
-        let old = cluster.start_node(1).await;
-        Machine::current().set_releases_ahead(0);
-        let new = cluster.start_node(2).await;
-        let mut session = new.connect().await;
-        session.run("CREATE ROLE a; CREATE ROLE b; CREATE TABLE t (k int)").await;
-        session.run("CREATE ROLE dumped SUPERUSER CREATEROLE REPLICATION NOCREATEDB").await;
-        let recent = [
-            "GRANT SELECT (k) ON t TO a",
-            "GRANT SELECT ON t TO a WITH GRANT OPTION",
-            "GRANT USAGE ON SCHEMA public TO a WITH GRANT OPTION",
-            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO a WITH GRANT OPTION",
-            "GRANT a TO b WITH ADMIN OPTION",
-            "GRANT pg_monitor TO a",
-            "GRANT SELECT ON t TO pg_monitor",
-            "ALTER ROLE a CREATEROLE",
-            "ALTER ROLE a REPLICATION",
-            "ALTER ROLE a VALID UNTIL 'infinity'",
-            "ALTER ROLE a CONNECTION LIMIT 1",
-            "CREATE VIEW v WITH (security_barrier) AS TABLE t",
-            "SET ROLE pg_monitor",
-        ];
-        for sql in recent {
-            assert_eq!(session.ask(sql).await, "ERROR:  55000", "{sql}");
-        }
-        old.machine.kill();
-        cluster.finalize().await;
-        baton_host::sleep(std::time::Duration::from_secs(1)).await;
-        for sql in recent {
-            session.run(sql).await;
-        }
-    });
-}
 
 #[test]
 fn a_forwarded_pipeline_has_only_its_roles_columns() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_model::{Level, Levels};
 use baton_simhost::Machine;
 
 use crate::harness::{Cluster, Connection, Node, with_session};
@@ -19,8 +20,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
             plan.contains(&format!("by_{key}"))
         };
         let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
-        let old = cluster.start_node(1).await;
+        let old = start_before(Level::THIRD, &cluster).await;
         old.connect().await.run("CREATE DATABASE other").await;
         let mut session = old.connect_to("other").await;
         session.run("CREATE DOMAIN cents AS numeric(9, 2)").await;
@@ -38,8 +38,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
         }
         session.run(&define("changed", "cents", 1)).await;
 
-        Machine::current().set_releases_ahead(0);
-        let new = cluster.start_node(2).await;
+        let new = join_with(Level::THIRD, &cluster).await;
         for (key, is_read) in
             [("relay", false), ("changed", false), ("same", false), ("plain", true)]
         {
@@ -62,23 +61,37 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
     });
 }
 
-/// A node of the last release that has run `sql`, and one of this release that has joined it since.
-pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
-    Machine::current().set_releases_ahead(-1);
-    let old = cluster.start_node(1).await;
+/// A node of the release before `level` that has run `sql`, and one of that level's own that has joined
+/// it since. [`end_roll`] then raises the cluster to that level.
+pub async fn begin_roll_to(level: Level, cluster: &Cluster, sql: &str) -> (Node, Node) {
+    let old = start_before(level, cluster).await;
     old.connect().await.run(sql).await;
-    Machine::current().set_releases_ahead(0);
-    (old, cluster.start_node(2).await)
+    (old, join_with(level, cluster).await)
 }
 
-/// The same a release earlier, so that [`end_roll`] starts the checks of what release 0.7 stored.
+fn releases_ahead(level: Level) -> i32 {
+    level.0 as i32 - Levels::SUPPORTED.newest.0 as i32
+}
+
+async fn start_before(level: Level, cluster: &Cluster) -> Node {
+    cluster.storage().set_releases_ahead(releases_ahead(level));
+    Machine::current().set_releases_ahead(releases_ahead(level) - 1);
+    cluster.start_node(1).await
+}
+
+async fn join_with(level: Level, cluster: &Cluster) -> Node {
+    Machine::current().set_releases_ahead(releases_ahead(level));
+    cluster.start_node(2).await
+}
+
+/// Its end starts the checks of what release 0.8 stored.
+pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
+    begin_roll_to(Level::THIRD, cluster, sql).await
+}
+
+/// Its end starts the checks of what release 0.7 stored.
 pub async fn begin_first_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
-    cluster.storage().set_releases_ahead(-1);
-    Machine::current().set_releases_ahead(-2);
-    let old = cluster.start_node(1).await;
-    old.connect().await.run(sql).await;
-    Machine::current().set_releases_ahead(-1);
-    (old, cluster.start_node(2).await)
+    begin_roll_to(Level::SECOND, cluster, sql).await
 }
 
 pub const ROUNDED: &str = "CREATE DOMAIN cents AS numeric(9, 2);
@@ -319,16 +332,14 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
 fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
-        let old = cluster.start_node(1).await;
+        let old = start_before(Level::THIRD, &cluster).await;
         let mut session = old.connect().await;
         let setup =
             "CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET lock_timeout = 5
                 AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN $1::cents; END';
             CREATE UNIQUE INDEX ON t (f(n)); SELECT pg_advisory_lock(1)";
         session.run(&format!("{ROUNDED}; {setup}")).await;
-        Machine::current().set_releases_ahead(0);
-        let _new = cluster.start_node(2).await;
+        let _new = join_with(Level::THIRD, &cluster).await;
         session.run("INSERT INTO t VALUES (501)").await;
     });
 }

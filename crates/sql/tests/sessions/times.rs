@@ -146,27 +146,6 @@ fn a_sessions_time_does_not_go_back_around_an_errand() {
     }
 }
 
-#[test]
-fn a_clock_that_was_wild_before_the_level_rose_drags_nobody_along() {
-    baton_simhost::run(1, async {
-        let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
-        let old = cluster.start_node(1).await;
-        Machine::current().set_releases_ahead(0);
-        let nodes = [cluster.start_node(2).await, cluster.start_node(3).await];
-        old.machine.kill();
-        nodes[0].machine.skew_wall_clock(HOUR);
-        sleep(3000 * MS).await;
-        let mut sessions = [nodes[0].connect().await, nodes[1].connect().await];
-        assert!(error(&mut sessions[0]).await > HOUR / 2);
-        cluster.finalize().await;
-        sleep(50 * MS).await;
-        for session in &mut sessions {
-            assert!(error(session).await < MS);
-        }
-    });
-}
-
 async fn marks_agree() -> [bool; 2] {
     const MARK: &str = "SELECT min(xact_start) FROM pg_stat_activity";
     let (_cluster, _nodes, [mut reader, mut writer]) = two_nodes().await;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
-use baton_model::{Level, Levels, LifeId, WrongLevel};
+use baton_model::{Levels, LifeId, WrongLevel};
 use baton_wire::{Path, Receiver, Secret, Sender, WireError, test_path};
 use futures::StreamExt;
 use futures::future::ready;
@@ -283,26 +283,22 @@ impl Link {
 
     /// Asks the server at `address` when its folder was made. None if it can't say.
     pub async fn ask_when_made(&self, address: &str) -> Result<Option<SystemTime>, ConnectError> {
-        self.ask_if_at(Level::SECOND, address, &Hello::MadeAt).await
+        self.ask_about(address, &Hello::MadeAt).await
     }
 
     /// Asks the server at `address` how full its disk is. None if it can't say.
     pub async fn ask_for_room(&self, address: &str) -> Result<Option<crate::Room>, ConnectError> {
-        self.ask_if_at(Level::THIRD, address, &Hello::Room).await
+        self.ask_about(address, &Hello::Room).await
     }
 
-    async fn ask_if_at<T: serde::de::DeserializeOwned>(
+    async fn ask_about<T: serde::de::DeserializeOwned>(
         &self,
-        level: Level,
         address: &str,
         hello: &Hello,
     ) -> Result<Option<T>, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
-            if receiver.levels.newest < level {
-                return Ok(None);
-            }
             sender.send(hello);
             Ok(receiver.recv().await?)
         })

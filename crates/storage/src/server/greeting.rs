@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{TcpStream, until_true};
-use baton_model::{Level, Levels};
+use baton_model::Levels;
 use baton_wire::{Receiver, Secret, Sender, Stranger, WireError};
 
 use super::clients::Client;
@@ -74,13 +74,7 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
         }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
         Hello::Open(opening) => {
-            let tell = |refusal| match refusal {
-                Refusal::LeftBehind if receiver.levels.newest < Level::THIRD => {
-                    Some(WrongFolder::Older.into())
-                }
-                refusal => Some(refusal),
-            };
-            check(&service, opening).await.map(|()| opening.purpose).map_err(tell)
+            check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
         }
     };
     let purpose = match verdict {

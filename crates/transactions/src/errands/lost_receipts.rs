@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use baton_model::{Level, LifeId};
+use baton_model::LifeId;
 use baton_tree::Lost;
 
 use crate::database::NodeState;
@@ -21,10 +21,6 @@ fn mark(origin: LifeId) -> Vec<u8> {
 
 impl NodeState {
     pub(crate) async fn drop_lost_receipts(self: &Arc<Self>, lost: &Lost) -> Result<()> {
-        // A program of the first level would not look for the marks.
-        if self.life.view().level < Level::SECOND {
-            return Ok(());
-        }
         for (home, tree) in self.receipt_trees().await? {
             if !self.life.view().fences(home) || !self.forest().has_any(tree, lost).await? {
                 continue;

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use baton_model::{BlockId, Level, LifeId, View, ViewNumber};
+use baton_model::{BlockId, LifeId, View, ViewNumber};
 
 use super::placement::{Placed, Plan, Planner, Samples};
 use super::territories::{Survey, TerritoryPlanner};
@@ -34,12 +34,11 @@ impl NodeState {
             let earlier = std::mem::replace(&mut reported, routing.load_so_far());
             let (samples, survey) = routing.take_samples(reported.since(earlier));
             let view = self.life.view();
-            let has_territories = view.level >= Level::THIRD;
             if let Some(oldest) = view.lives().next().filter(|&it| it != self.id) {
                 if !samples.transactions.is_empty() || !samples.visits.is_empty() {
                     self.tell(oldest, &Message::Samples(samples));
                 }
-                if has_territories && survey.is_news() {
+                if survey.is_news() {
                     self.tell(oldest, &Message::Survey(survey));
                 }
                 continue;
@@ -50,9 +49,7 @@ impl NodeState {
                 told_homes: None,
                 told_territories: None,
             });
-            if has_territories {
-                self.plan_territories(planners, &view, survey);
-            }
+            self.plan_territories(planners, &view, survey);
             self.plan_homes(planners, &view, samples).await;
         }
     }

@@ -18,7 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
-use baton_model::Level;
 use baton_tree::{Need, Tree};
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -246,7 +245,7 @@ impl NodeState {
             return;
         }
         state.demand = 0;
-        if state.since.elapsed() >= state.pause && self.life.view().level >= Level::THIRD {
+        if state.since.elapsed() >= state.pause {
             drop(state);
             let node = self.clone();
             // No answer depends on it, and it is tried again while the demand lasts.
@@ -268,7 +267,6 @@ impl NodeState {
         if blanket.state.lock().holder.is_some() {
             return Ok(());
         }
-        baton_host::observe!("written-at", Level::THIRD.0.into());
         let holder = self.writers.begin_holder(SessionId::NONE);
         let (key, mode) = (key_of(tree), TableLock::AccessShare);
         self.lock_as(&holder, Request::new(TABLE_LOCKS, &key, Expects::Anything, mode)).await?;

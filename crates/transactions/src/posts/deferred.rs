@@ -11,7 +11,6 @@
 use std::rc::Rc;
 
 use baton_host::{planted, rare};
-use baton_model::Level;
 use baton_tree::Tree;
 use bytes::Bytes;
 
@@ -49,7 +48,6 @@ impl Statement {
         }
         if transaction.has_time_to_post(tree, key)
             && let Some(target) = transaction.post_target(tree, key)
-            && node.life.view().level >= Level::THIRD
         {
             return Box::pin(transaction.post_delete(target, tree, key)).await;
         }
@@ -62,7 +60,6 @@ impl Transaction {
     async fn post_delete(&self, target: Target, tree: Tree, key: &[u8]) -> Result<()> {
         self.settle_posts(Some(tree), Some(key)).await?;
         rare!("post: it deletes an entry");
-        baton_host::observe!("written-at", Level::THIRD.0.into());
         let changes = vec![(Bytes::copy_from_slice(key), Posted::Delete)];
         self.send_post(target, tree, changes).await?.is_deferred.set(true);
         Ok(())

@@ -29,7 +29,7 @@ pub mod sender;
 
 use std::time::Duration;
 
-use baton_model::{BlockId, Level, Timestamp};
+use baton_model::{BlockId, Timestamp};
 use baton_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -119,12 +119,11 @@ pub enum Remark {
 }
 
 impl Applied {
-    pub fn into_answer(self, level: Level) -> Answer {
-        let Some(remark) = self.remark.filter(|_| level >= Level::THIRD) else {
-            return Answer::Post(self);
-        };
-        baton_host::observe!("written-at", Level::THIRD.0.into());
-        Answer::PostWithRemark(self, remark)
+    pub fn into_answer(self) -> Answer {
+        match self.remark {
+            Some(remark) => Answer::PostWithRemark(self, remark),
+            None => Answer::Post(self),
+        }
     }
 }
 

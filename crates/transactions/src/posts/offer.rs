@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{Instant, rare};
-use baton_model::Level;
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -136,7 +135,6 @@ impl Offer<'_> {
             return Ok(InTurn::NotMade);
         };
         rare!("addition: it is posted from its row's line");
-        baton_host::observe!("written-at", Level::THIRD.0.into());
         Ok(match self.post(target, Posted::AddInTurn(self.addition.clone(), pass)).await? {
             None => InTurn::InDoubt,
             // Nobody waits for a group, and only a visit can tell its members.
@@ -228,7 +226,6 @@ impl Offer<'_> {
         let may_post = wait == Wait::Block
             && aim != Aim::Lost
             && self.defaults.is_none()
-            && statement.transaction().node().life.view().level >= Level::THIRD
             && !baton_host::planted!("additions-in-line-fetch-their-leaf");
         let offer = may_post.then_some(self);
         let request = Request { snapshot: aim.mark(), offer, ..self.request(wait) };

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
-use baton_model::{Level, LifeId, View};
+use baton_model::{LifeId, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, oneshot};
 
@@ -356,11 +356,10 @@ impl NodeState {
         count: u64,
     ) -> Result<Option<Range>> {
         let lent = counter.ledger.lock().await.lent.filter(|&(borrower, _)| borrower != taker);
-        let Some((borrower, loan)) = lent.filter(|_| self.life.view().level >= Level::THIRD) else {
+        let Some((borrower, loan)) = lent else {
             return Ok(None);
         };
         rare!("sequence: a draw is passed on");
-        baton_host::observe!("written-at", Level::THIRD.0.into());
         let question = Question::Sequence(*sequence, Request::PassedOn { loan, count });
         Ok(match Box::pin(self.ask(borrower, question)).await? {
             Some(Answer::Sequence(Reply::PassedOn(range))) => range,

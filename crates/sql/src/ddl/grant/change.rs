@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use baton_catalog::{
     Acl, AclItem, Database, Extent, Header, PUBLIC_ROLE, Privileges, Relation, Routine, Schema,
 };
-use baton_model::Level;
 use baton_syntax::Grant;
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
@@ -167,9 +166,6 @@ impl Change<'_> {
                 let what = format!("column \"{name}\" of relation \"{}\"", object.describe().1);
                 self.warn(done, Some(wanted).filter(|it| *it != Privileges::ALL_ON_COLUMN), &what);
             }
-        }
-        if !acl.is_plain() {
-            self.env.require_level(Level::THIRD, "a grant option or a privilege on a column")?;
         }
         Ok((acl != *object.rights().1).then_some(acl))
     }

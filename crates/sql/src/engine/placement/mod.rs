@@ -1,7 +1,7 @@
 //! Tells proxies, and the sessions behind them, which nodes those should be on.
 //!
 //! While any member wants to know, the oldest collects a report from each, gives those to the [`policy`], and
-//! sends each its advice. Below level 3 every member does that for itself, and only for sessions that queue for rows.
+//! sends each its advice.
 
 mod meter;
 mod policy;
@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use baton_continuity::Shares;
 use baton_host::{Instant, now};
+use baton_model::LifeId;
 use baton_model::waits::Cause::{
     Admission, Block, Commit, Descent, Errand, Question as Asked, Sequence, Tick,
 };
-use baton_model::{Level, LifeId};
 use parking_lot::Mutex;
 
 use self::meter::Meter;
@@ -118,9 +118,7 @@ impl Peers {
     /// Call it now and then while sessions could follow advice. It has that kept up to date if they are busy.
     /// Direct ones pay a hop for following it, so they must also wait much.
     pub fn note_work(self: &Arc<Self>, is_direct: bool) {
-        if self.life.view().level < Level::THIRD
-            || self.placement.heard.lock().reminded.elapsed() < REMINDER
-        {
+        if self.placement.heard.lock().reminded.elapsed() < REMINDER {
             return;
         }
         let total = self.waits.total().of_clients();
@@ -149,7 +147,7 @@ impl Peers {
         heard.reminded = now();
         drop(heard);
         let view = self.life.view();
-        match view.lives().min().filter(|&it| view.level >= Level::THIRD && it != self.life.id()) {
+        match view.lives().min().filter(|&it| it != self.life.id()) {
             Some(oldest) => self.send(oldest, &Message::WantAdvice),
             None if view.members.len() > 1 => self.keep_planning(),
             None => {}
@@ -215,8 +213,7 @@ impl Peers {
         let mut planner = Planner::new(now(), self.placement.heard.lock().advice.clone());
         while self.placement.wanted.lock().take_if(|at| at.elapsed() > VIGIL).is_none() {
             let (next, view) = (now() + PERIOD, self.life.view());
-            let is_for_all =
-                view.level >= Level::THIRD && view.lives().min() == Some(self.life.id());
+            let is_for_all = view.lives().min() == Some(self.life.id());
             let question = if is_for_all { Question::Report } else { Question::Crowd };
             let Ok(answers) = self.ask_all(question).await else { return };
             let reports = answers.into_iter().filter_map(|(member, answer)| match answer {
