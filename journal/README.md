@@ -8,6 +8,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 Those of earlier releases are superseded by [performance](../docs/performance.md).
 
+- [Where the time goes in 0.9.0](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [60,000 a second on sixteen machines](sixteen-machines.md)
 - [Throughput, as measured before 0.7.0](measured-throughput.md)

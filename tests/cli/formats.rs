@@ -48,8 +48,7 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
                 eventually("the mirrors", || (in_sync() == usize::from(after)).then_some(()));
             }
             assert!(cluster.operate("check").ends_with("sound\n"));
-            let level = if release.folder < "release-0.9.0" { 2 } else { 3 };
-            assert_eq!(cluster.status()["level"], level);
+            assert_eq!(cluster.status()["level"], 3);
             release.assert_answers(&cluster);
             // Their indexes may hold what `lower` gave then.
             let lowered = if release.folder < "release-0.7.0" { "Éa\n" } else { "éa\n" };
@@ -76,7 +75,7 @@ fn their_block_servers_open_whole_before_and_after_finalize() {
         if finalizes {
             let mut finalize = baton(&format!("finalize --storage {root}"));
             eventually("finalize", || finalize.output().unwrap().status.success().then_some(()));
-            assert_eq!(cluster.status()["level"], 3);
+            assert_eq!(cluster.status()["level"], 4);
         }
         drop(servers);
         cluster.nodes.iter_mut().for_each(|node| node.process = None);
