@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
+use baton_model::Level;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -44,7 +45,8 @@ impl Clock {
     /// The requests are sent when called.
     pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
         let link = self.fan.link();
-        let is_timed = !planted!("rule-27-ticks-carry-no-time");
+        let is_timed = link.known().roster.view.level >= Level::THIRD
+            && !planted!("rule-27-ticks-carry-no-time");
         let told = is_timed.then(|| link.time.for_mirrors());
         let request = told.map_or(Request::Tick(count), |told| Request::TimedTick(count, told));
         let mut round = self.fan.ask_all(request);

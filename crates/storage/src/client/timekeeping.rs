@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use baton_host::{now, sleep, until_true};
+use baton_model::Level;
 use futures::future::join_all;
 
 use super::Storage;
@@ -18,9 +19,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const NOTABLE_LEAD: Duration = Duration::from_secs(1);
 
 impl Storage {
-    /// Measures each mirror's clock for as long as it is polled.
+    /// Measures each mirror's clock, from level 3 on and for as long as it is polled.
     pub async fn keep_time(self) {
         let Self { link, fan } = &self;
+        let has_level = || link.known().roster.view.level >= Level::THIRD;
+        until_true(&link.roster_changed, has_level).await;
         let (survey, was_ahead) = (RefCell::new(Survey::default()), Cell::new(false));
         let measure = async |seat| {
             let mut pause = FIRST_PAUSE;

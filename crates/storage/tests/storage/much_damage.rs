@@ -79,7 +79,7 @@ fn thousands_of_lost_blocks_keep_no_other_from_being_repaired() {
 fn a_server_that_cannot_read_thousands_of_blocks_grows_and_they_are_copied_once_it_can() {
     tell("mirrors-await-few-blocks", async || {
         let (first, storage, session) = Rig::with_session().await;
-        install(&storage, |view| view.level = Level::SECOND).await;
+        install(&storage, |view| view.level = Level::THIRD).await;
         write(&session, 1..2400).await;
         for (file, offset) in (100..2300).map(|id| place(&first, id)) {
             first.machine.disk().spoil_sector(&file, offset);
