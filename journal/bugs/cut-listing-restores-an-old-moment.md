@@ -17,7 +17,7 @@
 | A chain, in which each record's name leads to the next | It overwrites nothing, but forks where several writers share the place. |
 | Restoring the pointer's moment when it is not listed | Another writer's later moment may be missing from that listing too. |
 
-One gap is left. Writers share an hour's pointer, so if a slow incremental backup ends after a stream has stopped, the pointer names the older moment. A listing that is then cut between the two, with no sign in its page, is not noticed.
+Writers share those pointers, which left [one gap](slow-backup-hides-the-archives-end.md).
 
 **Test:** `a_listing_that_ends_early_never_restores_an_old_moment` in `crates/backup/tests/backup/losses.rs` catches the planted `archive-trusts-listings`. `a_false_page_is_asked_for_again_and_a_listing_that_cannot_go_on_is_refused` runs the real client.
 

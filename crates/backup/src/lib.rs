@@ -32,6 +32,7 @@ mod readback;
 mod restore;
 mod rivals;
 mod search;
+mod seats;
 mod shares;
 mod store;
 mod tail;

@@ -4,7 +4,8 @@
 //! each hour has a folder, so finding a moment takes a few listings however long the archive is.
 //!
 //! A listing that ended early would pass an old moment off as the last. So each of those folders has a
-//! *pointer*, which is read by its name, and says what was added last. A listing must show that.
+//! *pointer*, which is read by its name, and says what was added last. A listing must show that, and what
+//! each writer's [own pointer](crate::seats) names.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -13,9 +14,11 @@ use std::ops::Range;
 use baton_host::planted;
 use baton_model::{Level, Levels, LifeId, Lsn, Timestamp};
 use baton_storage::{Cut, Milestone, Storage};
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::{self, changes_name, piece_name};
+use crate::seats::Seat;
 use crate::{Error, Manifest, Result, Store, Time};
 
 const FOLDER: &str = "moments";
@@ -148,8 +151,18 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn named(name_in_folder: &str) -> Option<Self> {
+        let mut parts = name_in_folder.split('-');
+        let mut time = || parts.next()?.parse().ok().map(Time);
+        Some(Self { first: time()?, last: time()?, writer: parts.next()?.into() })
+    }
+
+    pub fn name_in_folder(&self) -> String {
+        format!("{}-{}-{}", self.first.0, self.last.0, self.writer)
+    }
+
     fn name(&self) -> String {
-        format!("{}/{}-{}-{}", folder(hour(self.first)), self.first.0, self.last.0, self.writer)
+        format!("{}/{}", folder(hour(self.first)), self.name_in_folder())
     }
 
     pub async fn read(&self, store: &Store) -> Result<Vec<Entry>> {
@@ -158,11 +171,12 @@ impl Record {
     }
 }
 
-pub async fn record(store: &Store, writer: &str, entries: &[Entry]) -> Result<()> {
+pub async fn record(store: &Store, writer: &str, seat: Seat, entries: &[Entry]) -> Result<()> {
     let (first, last) = (entries[0].moment.latest, entries[entries.len() - 1].moment.latest);
-    let name = Record { first, last, writer: writer.into() }.name();
+    let record = Record { first, last, writer: writer.into() };
+    let name = record.name();
     store.put_record(&name, &entries).await?;
-    point_to(store, &name).await
+    try_join(point_to(store, &name), seat.point_to(store, &record)).await.map(drop)
 }
 
 fn pointer_name(folder: &str) -> String {
@@ -174,27 +188,28 @@ async fn point_to(store: &Store, object: &str) -> Result<()> {
     store.put_record(&pointer_name(folder), &name).await
 }
 
-/// The names in a folder, and the one in its pointer even if that object is gone. Releases up to 0.8
-/// wrote no pointers.
-async fn names_to_the_last(store: &Store, folder: &str) -> Result<BTreeSet<String>> {
-    let last: Option<String> = store.get_sound_record(&pointer_name(folder)).await?;
+/// The names in a folder, and those in its pointer and in `pointed_to` even if their objects are gone.
+/// Releases up to 0.8 wrote no pointers.
+async fn names_to_the_last(
+    store: &Store,
+    folder: &str,
+    mut pointed_to: Vec<String>,
+) -> Result<BTreeSet<String>> {
+    pointed_to.extend(store.get_sound_record::<String>(&pointer_name(folder)).await?);
     let mut names = store.names(folder).await?;
-    if let Some(last) = last.filter(|_| !planted!("archive-trusts-listings"))
-        && names.insert(last.clone())
-        && store.head(&format!("{folder}/{last}")).await?.is_some()
-    {
-        return store.names_with(folder, &last).await;
+    for last in pointed_to.into_iter().filter(|_| !planted!("archive-trusts-listings")) {
+        if names.insert(last.clone()) && store.head(&format!("{folder}/{last}")).await?.is_some() {
+            names.extend(store.names_with(folder, &last).await?);
+        }
     }
     Ok(names)
 }
 
-pub async fn records(store: &Store, hour: u64) -> Result<Vec<Record>> {
-    let parse = |name: String| {
-        let mut parts = name.split('-');
-        let mut time = || parts.next()?.parse().ok().map(Time);
-        Some(Record { first: time()?, last: time()?, writer: parts.next()?.into() })
-    };
-    Ok(names_to_the_last(store, &folder(hour)).await?.into_iter().filter_map(parse).collect())
+/// They include those of the `known` that are of this hour.
+pub async fn records(store: &Store, of_hour: u64, known: &[Record]) -> Result<Vec<Record>> {
+    let known = known.iter().filter(|it| hour(it.first) == of_hour).map(Record::name_in_folder);
+    let names = names_to_the_last(store, &folder(of_hour), known.collect()).await?;
+    Ok(names.iter().filter_map(|name| Record::named(name)).collect())
 }
 
 pub fn hour(time: Time) -> u64 {
@@ -221,7 +236,8 @@ pub async fn note_hour(store: &Store, moment: &Moment) -> Result<()> {
 }
 
 pub async fn hours_entered_last(store: &Store, count: usize) -> Result<BTreeSet<u64>> {
-    let (mut names, mut hours) = (names_to_the_last(store, ENTERED).await?, BTreeSet::new());
+    let mut names = names_to_the_last(store, ENTERED, Vec::new()).await?;
+    let mut hours = BTreeSet::new();
     while hours.len() < count
         && let Some(name) = names.pop_last()
     {

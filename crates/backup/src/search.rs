@@ -9,7 +9,7 @@ use baton_host::planted;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::moments::{self, Entry, PRECISION, Record};
-use crate::{Error, Result, Store, Time, writer};
+use crate::{Error, Result, Store, Time, seats, writer};
 
 const READS_IN_FLIGHT: usize = 16;
 /// In milliseconds, how far from a time the moments lie that can belie one that is near it.
@@ -25,8 +25,8 @@ const LAST_RECORDS: usize = 16;
 const HOURS_SOUGHT: usize = 48;
 
 /// The records of an hour, less those of ousted writers.
-async fn listed(store: &Store, hour: u64) -> Result<Vec<Record>> {
-    let mut records = moments::records(store, hour).await?;
+async fn listed(store: &Store, hour: u64, known: &[Record]) -> Result<Vec<Record>> {
+    let mut records = moments::records(store, hour, known).await?;
     for id in BTreeSet::from_iter(records.iter().map(|record| record.writer.clone())) {
         if writer::is_ousted(store, &id).await? {
             records.retain(|record| record.writer != id);
@@ -65,9 +65,10 @@ impl Ends {
     pub async fn read(store: &Store) -> Result<Self> {
         let mut hours = moments::hours_entered_last(store, HOURS_ENTERED).await?;
         hours.extend(moments::hours(store).await?.into_iter().rev().take(HIGHEST_HOURS));
-        let mut records = Vec::new();
+        let (known, mut records) = (seats::last_records(store, HOURS_ENTERED).await?, Vec::new());
+        hours.extend(known.iter().map(|record| moments::hour(record.first)));
         for hour in hours {
-            records.extend(listed(store, hour).await?);
+            records.extend(listed(store, hour, &known).await?);
         }
         records.sort_by_key(|record| record.last);
         let mut of_each = BTreeMap::<_, Vec<_>>::new();
@@ -131,7 +132,7 @@ pub async fn last_good(store: &Store, is_good: impl AsyncFn(Entry) -> bool) -> O
         is_good(entries.first()?.clone()).await.then_some(entries)
     };
     for hour in moments::hours(store).await.ok()?.into_iter().rev().take(HOURS_SOUGHT) {
-        let mut records = listed(store, hour).await.ok()?;
+        let mut records = listed(store, hour, &[]).await.ok()?;
         records.sort_by_key(|record| record.last);
         // It steps back ever further until it finds a good one, and then halves what lies between.
         let (mut unknown, mut step, mut good) = (0..records.len(), 1, None);
@@ -206,7 +207,7 @@ async fn around(store: &Store, time: Time) -> Result<Vec<Record>> {
     for &hour in past.iter().rev() {
         // A record lies in the hour in which it begins, so another writer's may be in the one before.
         let is_last = records.iter().any(has_begun);
-        records.extend(listed(store, hour).await?);
+        records.extend(listed(store, hour, &[]).await?);
         if is_last {
             break;
         }
@@ -215,7 +216,7 @@ async fn around(store: &Store, time: Time) -> Result<Vec<Record>> {
     while records.iter().all(has_begun)
         && let Some(&hour) = future.next()
     {
-        records.extend(listed(store, hour).await?);
+        records.extend(listed(store, hour, &[]).await?);
     }
     Ok(records)
 }

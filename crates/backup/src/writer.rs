@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::manifest::new_id;
 use crate::moments::{self, Entry};
 use crate::search::Ends;
+use crate::seats::Seat;
 use crate::{Error, Result, Store, Time, claim, rivals};
 
 const WRITERS: &str = "writers";
@@ -29,8 +30,8 @@ pub struct Writer<'a> {
     announced: RefCell<Announcement>,
     /// The writers that came earlier, and those that it has judged.
     known: RefCell<BTreeSet<String>>,
-    /// The hour of its last record.
-    hour: Cell<Option<u64>>,
+    /// The hour of its last record, and its seat for that.
+    hour: Cell<Option<(u64, Seat)>>,
 }
 
 /// What a writer says of its storage. Release 0.8 wrote only the milestone, and passes over the rest.
@@ -199,11 +200,15 @@ impl<'a> Writer<'a> {
     /// Records some moments, which are in order.
     pub async fn record(&self, entries: &[Entry]) -> Result<()> {
         let first = &entries[0].moment;
-        let hour = Some(moments::hour(first.latest));
-        if self.hour.get() != hour {
-            moments::note_hour(self.store, first).await?;
-            self.hour.set(hour);
-        }
-        moments::record(self.store, &self.id, entries).await
+        let hour = moments::hour(first.latest);
+        let seat = match self.hour.get() {
+            Some((entered, seat)) if entered == hour => seat,
+            _ => {
+                moments::note_hour(self.store, first).await?;
+                Seat::take(self.store, &self.id).await?
+            }
+        };
+        self.hour.set(Some((hour, seat)));
+        moments::record(self.store, &self.id, seat, entries).await
     }
 }

@@ -1,5 +1,6 @@
 //! A store in memory, whose uploads can be slow, stall or fail, and whose listings can end early.
 
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -20,9 +21,13 @@ pub struct Bucket {
     pub is_slow: AtomicBool,
     pub is_stalled: AtomicBool,
     pub stalls_manifests: AtomicBool,
+    pub stalls_moments: AtomicBool,
+    pub stalls_hours: AtomicBool,
     pub is_full: AtomicBool,
     /// A listing whose prefix has this in it ends, with no sign, after so many entries.
     pub cut: OnceLock<(&'static str, usize)>,
+    /// Listings leave out these objects and folders, with no sign.
+    pub unlisted: OnceLock<Vec<String>>,
 }
 
 impl Bucket {
@@ -64,8 +69,13 @@ impl ObjectStore for Bucket {
         if self.is_slow.load(Relaxed) {
             sleep(millis(0..400)).await;
         }
-        let is_manifest = at.filename() == Some("manifest.json");
-        while self.is_stalled.load(Relaxed) || is_manifest && self.stalls_manifests.load(Relaxed) {
+        let stalls = [
+            (&self.is_stalled, true),
+            (&self.stalls_manifests, at.filename() == Some("manifest.json")),
+            (&self.stalls_moments, at.as_ref().starts_with("moments/")),
+            (&self.stalls_hours, at.as_ref().starts_with("hours/")),
+        ];
+        while stalls.iter().any(|(stall, is_meant)| *is_meant && stall.load(Relaxed)) {
             sleep(millis(50..100)).await;
         }
         if self.is_full.load(Relaxed) {
@@ -94,11 +104,16 @@ impl ObjectStore for Bucket {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix).take(self.most_listed(prefix)).boxed()
+        let unlisted = self.unlisted.get().cloned().unwrap_or_default();
+        let is_listed = move |it: &ObjectMeta| ready(!unlisted.contains(&it.location.to_string()));
+        self.objects.list(prefix).try_filter(is_listed).take(self.most_listed(prefix)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let mut listing = self.objects.list_with_delimiter(prefix).await?;
+        let is_unlisted =
+            |it: &Path| self.unlisted.get().is_some_and(|all| all.contains(&it.to_string()));
+        listing.common_prefixes.retain(|it| !is_unlisted(it));
         listing.common_prefixes.truncate(self.most_listed(prefix));
         Ok(listing)
     }

@@ -10,6 +10,7 @@ mod full_disks;
 mod increments;
 mod losses;
 mod new_mirrors;
+mod pointers;
 mod rivals;
 mod shares;
 mod spread;
