@@ -9,9 +9,10 @@ pub fn to_sql_error(error: Error) -> SqlError {
         Error::ConcurrentUpdate | Error::ReadsChanged | Error::TreeDropped => {
             return SqlError::conflict(error.to_string());
         }
-        Error::SnapshotTooOld | Error::AbortedByQuestion | Error::Outage => {
-            SqlState::SERIALIZATION_FAILURE
-        }
+        Error::SnapshotTooOld
+        | Error::AbortedByQuestion
+        | Error::Outage
+        | Error::SettingUnconfirmed => SqlState::SERIALIZATION_FAILURE,
         Error::Evicted => SqlState::ADMIN_SHUTDOWN,
         Error::Ended => SqlState::NO_ACTIVE_SQL_TRANSACTION,
         Error::Deadlock => SqlState::DEADLOCK_DETECTED,

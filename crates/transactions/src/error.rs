@@ -63,6 +63,9 @@ pub enum Error {
     NoRoomForLocks,
     #[error("{Outage}")]
     Outage,
+    /// No node sends it to another.
+    #[error("the node that keeps the sequence was lost, and may have set it first")]
+    SettingUnconfirmed,
 }
 
 impl Error {

@@ -52,6 +52,19 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// Whether a successor may be asked, though the coordinator may have served it before it was fenced.
+    fn may_repeat(self) -> bool {
+        match self {
+            // That leaves a gap at worst.
+            Self::Draw { .. } | Self::State => true,
+            // Others may have drawn in between, and would get the same values again.
+            Self::Set(_) => false,
+            Self::Recall(_) | Self::PassedOn { .. } => unreachable!("a request to a borrower"),
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     /// Fewer values than were asked for only if the sequence has no more.
@@ -196,7 +209,8 @@ impl NodeState {
             match self.ask(coordinator, Question::Sequence(*sequence, request)).await? {
                 Some(Answer::Sequence(reply)) => return Ok((coordinator, reply)),
                 Some(other) => unreachable!("asked about a sequence, and got {other:?}"),
-                None => rare!("sequence: its coordinator dies"),
+                None if request.may_repeat() => rare!("sequence: its coordinator dies"),
+                None => return Err(Error::SettingUnconfirmed),
             }
         }
     }
@@ -206,6 +220,10 @@ impl NodeState {
         sequence: &Sequence,
         state: SequenceState,
     ) -> Result<()> {
+        // A coordinator that is dead already costs only this question, which can be repeated.
+        if self.life.view().lives().next() != Some(self.id) {
+            self.ordered_state(sequence).await?;
+        }
         self.ask_coordinator(sequence, Request::Set(state)).await.map(drop)
     }
 

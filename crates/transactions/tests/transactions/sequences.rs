@@ -244,3 +244,36 @@ fn a_draw_waits_for_a_coordinator_that_is_still_opening_the_database() {
         assert_eq!(drawn.await, Ok(vec![1, 2]));
     });
 }
+
+const FAR_AHEAD: SequenceState = SequenceState { last_value: 1_000_000, is_called: true };
+
+#[test]
+fn a_setting_whose_answer_dies_with_the_coordinator_takes_effect_once() {
+    catches(&[], async |cluster| {
+        let [coordinator, setter, drawer] = cluster.clients(ReadCommitted).await;
+        draw(&drawer, ORDERED, 1).await.unwrap();
+        let link = coordinator.machine.link_to(setter.machine);
+        link.set_delay(baton_simhost::Delay::exactly_micros(20_000));
+        let setting = setter.call(async |it| it.set_value(&ORDERED, FAR_AHEAD).await);
+        let mut last = 0;
+        while last <= FAR_AHEAD.last_value {
+            last = draw(&drawer, ORDERED, 1).await.unwrap()[0];
+            baton_host::sleep(millis(1)).await;
+        }
+        link.hold();
+        coordinator.machine.cut_power();
+        let answer = setting.await;
+        assert!(draw(&drawer, ORDERED, 1).await.unwrap()[0] > last, "a value is drawn again");
+        assert_eq!(answer, Err(Error::SettingUnconfirmed));
+    });
+}
+
+#[test]
+fn a_setting_waits_for_the_successor_of_a_dead_coordinator() {
+    catches(&[], async |cluster| {
+        let [coordinator, setter] = cluster.clients(ReadCommitted).await;
+        coordinator.machine.cut_power();
+        setter.call(async |it| it.set_value(&ORDERED, FAR_AHEAD).await).await.unwrap();
+        assert_eq!(draw(&setter, ORDERED, 1).await, Ok(vec![1_000_001]));
+    });
+}
