@@ -9,10 +9,11 @@
 //! a hybrid logical clock (Kulkarni and others, OPODIS 2014), except that a clock which is ahead of the mirrors
 //! doesn't stand still until they have caught up. It runs at half speed.
 
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use baton_host::{Instant, planted};
+use baton_model::LifeId;
 use serde::{Deserialize, Serialize};
 
 use crate::seats::MAX_MIRRORS;
@@ -74,8 +75,9 @@ pub struct ClusterTime {
     kept: AtomicI64,
     /// The latest that this process has made durable.
     stored: AtomicI64,
-    /// Whether it is past the commits from before the last cold start.
-    has_past: AtomicBool,
+    /// The last life of this process that was past all commits from before it. The process may have slept
+    /// through many since that life was evicted.
+    has_past: AtomicU32,
 }
 
 impl Default for ClusterTime {
@@ -132,6 +134,8 @@ impl ClusterTime {
     pub(crate) fn follow(&self, offsets: Offsets) {
         let (own, now) = (self.unguided.swap(0, SeqCst), nanos(baton_host::now()));
         let offset = offsets.choose(self.at(now) - now);
+        // A member that was idle or frozen has read nothing of late, but others may have committed by now.
+        self.floor.fetch_max(self.at(now) - now / 2, SeqCst);
         // As the level rises, a machine's clock hands over without a step back, unless it was wild.
         if own <= now + offset + 10 * MAX_LEAD {
             self.hear(Time(own));
@@ -158,24 +162,31 @@ impl ClusterTime {
         self.stored.fetch_max(time.0, SeqCst);
     }
 
-    pub fn has_past(&self) -> bool {
-        self.has_past.load(SeqCst)
+    pub fn has_past(&self, life: LifeId) -> bool {
+        self.has_past.load(SeqCst) == life.0
     }
 
     /// Call it once the times that the database has stored have been heard.
-    pub fn note_past(&self) {
-        self.has_past.store(true, SeqCst);
+    pub fn note_past(&self, life: LifeId) {
+        self.has_past.fetch_max(life.0, SeqCst);
     }
 
-    /// The mirrors are told only times that have a past, so whoever hears one from them has it too.
-    pub(crate) fn for_mirrors(&self) -> Time {
-        if self.has_past() { self.to_tell() } else { Time(0) }
+    /// The mirrors are told only times that have a past, and only by ticks, which a fenced life can't take.
+    pub(crate) fn for_mirrors(&self, life: LifeId) -> Time {
+        if self.has_past(life) { self.to_tell() } else { Time(0) }
     }
 
-    pub(crate) fn hear_from_mirror(&self, latest: Time) {
-        if latest > Time(0) {
-            self.hear(latest);
-            self.note_past();
+    /// Hears what the mirrors that answered a tick remember. Any one of them may have slept through the
+    /// last commit. But in a majority, one was told its time, or has been told a later one since it restarted.
+    pub(crate) fn hear_from_mirrors(
+        &self,
+        life: LifeId,
+        remembered: impl Iterator<Item = Time>,
+        quorum: usize,
+    ) {
+        let heard = remembered.filter(|&it| it > Time(0)).inspect(|&it| self.hear(it)).count();
+        if heard >= quorum && !self.has_past(life) {
+            self.note_past(life);
         }
     }
 }

@@ -341,7 +341,7 @@ impl Database {
         forest.view_changed(&node.life.view());
         node.life.spawn(forest.maintain());
         node.life.until_ended(node.check_format()).await??;
-        node.life.until_ended(past::recall(&node.life, &node.cache)).await??;
+        node.life.until_ended(past::recall(node)).await??;
         node.is_open.update(|is_open| *is_open = true);
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.stock_annex().await);

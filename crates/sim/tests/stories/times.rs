@@ -5,7 +5,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use baton_sim::checks::Checker;
 use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Stack};
+use baton_simhost::Machine;
 
+use crate::damage::flush_staging;
 use crate::stage::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -91,4 +93,75 @@ fn a_mirrors_slow_clock_counts_for_nothing_while_another_mirror_is_down() {
         (0..3).for_each(|seed| tell_once(mirrored(seed), story));
         expose_in("rule-27-slow-mirror-of-two-sets-the-time", mirrored, story);
     }
+}
+
+async fn assert_is_past_the_entry(stage: &Stage, node: usize) {
+    let gap = ask(stage, node, "SELECT clock_timestamp() - at FROM entry").await;
+    assert!(!gap.starts_with('-'), "the time has gone back: {gap}");
+}
+
+/// A mirror, and perhaps a node, is frozen for some seconds before a commit. All others then restart behind.
+async fn thaw_with_an_old_time(stage: &Stage, is_with_a_node: bool) {
+    stage.mirrors_whole().await;
+    set_storage_ahead(stage, MINUTE).await;
+    let mirrors = stage.mirrors();
+    let frozen = [mirrors[2], stage.machine(1)];
+    let frozen = &frozen[..=usize::from(is_with_a_node)];
+    frozen.iter().for_each(|it| it.pause());
+    millis(8000).await;
+    ask(stage, 0, "CREATE TABLE entry AS SELECT clock_timestamp() AS at").await;
+    stage.servers().into_iter().filter(|it| !frozen.contains(it)).for_each(Machine::cut_power);
+    mirrors.iter().for_each(|mirror| mirror.skew_wall_clock(Duration::ZERO));
+    stage.start_storage();
+    frozen.iter().for_each(|it| it.resume());
+    stage.mirrors_whole().await;
+    millis(1000).await;
+    stage.heal();
+    stage.whole().await;
+    for node in 0..3 {
+        assert_is_past_the_entry(stage, node).await;
+    }
+}
+
+#[test]
+fn a_time_that_a_frozen_process_remembers_is_not_taken_for_the_last() {
+    for is_with_a_node in [false, true] {
+        for seed in 0..3 {
+            let mirrored = Scenario { storage_servers: 3, ..Scenario::story(Stack::Sql, 3, seed) };
+            tell_once(mirrored, async move |it| thaw_with_an_old_time(it, is_with_a_node).await);
+        }
+    }
+}
+
+/// Commits ten minutes ahead, and starts again with damage in the blocks of life 0 that have these numbers.
+async fn restart_behind_without(stage: &Stage, numbers: std::ops::Range<u64>, lead: Duration) {
+    set_storage_ahead(stage, lead).await;
+    ask(stage, 0, "DROP TABLE IF EXISTS entry").await;
+    ask(stage, 0, "CREATE TABLE entry AS SELECT clock_timestamp() AS at").await;
+    ask(stage, 0, "CHECKPOINT").await;
+    flush_staging(stage).await;
+    stage.servers().into_iter().for_each(Machine::cut_power);
+    let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+    for (file, at) in disk.written_pieces("/data/blocks".as_ref(), size) {
+        let id = u64::from_le_bytes(disk.read_part(&file, at + 8..at + 16).try_into().unwrap());
+        if numbers.contains(&id.wrapping_sub(1 << 56)) {
+            disk.flip_bit(&file, at + 100, 0);
+        }
+    }
+    stage.storage.skew_wall_clock(Duration::ZERO);
+    stage.heal();
+    stage.whole().await;
+    assert!(!stage.observer().verify().await.unwrap().damaged.is_empty(), "nothing is damaged");
+}
+
+#[test]
+fn a_damaged_block_does_not_set_the_time_back() {
+    tell(Stack::Sql, 1, async |stage| {
+        // The second loss is survived only if a commit has mended the first.
+        for (numbers, lead) in [(0..64, 10 * MINUTE), (64..128, 20 * MINUTE)] {
+            restart_behind_without(stage, numbers, lead).await;
+            assert_is_past_the_entry(stage, 0).await;
+        }
+        stage.mend(0).await.unwrap();
+    });
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
-use baton_model::Level;
+use baton_model::{Level, LifeId};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -24,6 +24,7 @@ const LEAD: u64 = 1 << 15;
 /// One worker's access to the clock.
 pub struct Clock {
     pub fan: Fan,
+    life: LifeId,
     laggard: Arc<Mutex<Laggard>>,
 }
 
@@ -38,27 +39,27 @@ struct Laggard {
 }
 
 impl Clock {
-    pub fn new(fan: Fan) -> Self {
-        Self { fan, laggard: Arc::default() }
+    pub fn new(fan: Fan, life: LifeId) -> Self {
+        Self { fan, life, laggard: Arc::default() }
     }
 
     /// The requests are sent when called.
     pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-        let link = self.fan.link();
+        let (link, life) = (self.fan.link(), self.life);
         let is_timed = link.known().roster.view.level >= Level::THIRD
             && !planted!("rule-27-ticks-carry-no-time");
-        let told = is_timed.then(|| link.time.for_mirrors());
+        let told = is_timed.then(|| link.time.for_mirrors(life));
         let request = told.map_or(Request::Tick(count), |told| Request::TimedTick(count, told));
         let mut round = self.fan.ask_all(request);
         let laggard = (self.fan.link().mirrors() == MAX_MIRRORS).then(|| self.laggard.clone());
         async move {
             let ticks = round.until(|round| settle(round, count, laggard.as_deref())).await?;
             let time = &round.fan().link().time;
-            for (_, answer) in round.answers() {
-                if let &Answer::TimedReading(_, latest) = answer {
-                    time.hear_from_mirror(latest);
-                }
-            }
+            let remembered = round.answers().filter_map(|(_, answer)| match *answer {
+                Answer::TimedReading(_, latest) => Some(latest),
+                _ => None,
+            });
+            time.hear_from_mirrors(life, remembered, round.quorum());
             told.inspect(|&told| time.note_kept(told));
             Ok(ticks)
         }

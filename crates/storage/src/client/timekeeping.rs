@@ -29,9 +29,9 @@ impl Storage {
             let mut pause = FIRST_PAUSE;
             loop {
                 until_true(&link.seats_changed, || link.mirrors() > seat).await;
-                let (asked, question) = (now(), Request::Time(link.time.for_mirrors()));
+                let (asked, question) = (now(), Request::Time(Time(0)));
                 if let Ok(Answer::Time { clock, latest }) = fan.ask(seat, question).await {
-                    link.time.hear_from_mirror(latest);
+                    link.time.hear(latest);
                     survey.borrow_mut().add(seat, [asked, now()], clock);
                     let own = (Time::of_machine(), now());
                     if let Some(offsets) = survey.borrow().offsets(fan.quorum(), own) {

@@ -150,7 +150,7 @@ pub struct Recorder<'n> {
 impl<'n> Recorder<'n> {
     pub fn new(node: &'n NodeState) -> Self {
         let first = Place::of(node.writers.first, node.cache.body_size()).block;
-        let ceiling = Ceiling::new(&node.life, &node.cache);
+        let ceiling = Ceiling::new(node);
         let mut recorder = Self { node, open: BTreeMap::new(), asked: first, ceiling };
         recorder.lock_ahead(first);
         recorder

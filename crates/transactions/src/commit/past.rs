@@ -1,22 +1,22 @@
 //! Keeps the cluster's time from going back at a cold start or a restore (rule 27).
 //!
-//! Each slot has a block with a time that is later than all of its lives' commits. It is raised in the log
-//! ahead of their records, so whatever has a commit has its time too. It is read only if no mirror
-//! remembers a time.
+//! Each slot has two blocks with a time that is later than all of its lives' commits. They are raised in the
+//! log ahead of their records, so whatever has a commit has its time too. They are read only if no majority
+//! of the mirrors remembers a time.
 
 use std::time::Duration;
 
 use baton_cache::{Cache, Mode};
-use baton_host::planted;
-use baton_membership::Life;
+use baton_host::{planted, rare};
 use baton_model::{BlockId, Level, LifeId, MAX_MEMBERS, Slot};
 use baton_storage::Time;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::commit::outcomes;
+use crate::database::NodeState;
 use crate::errands::receipts::commit;
-use crate::scratch::{get_u64, patiently, put_u64, unless_damaged};
-use crate::{Database, Result};
+use crate::scratch::{get_u64, patiently, put_u64};
+use crate::{Database, Error, Result};
 
 /// The block is laid out as an outcome block in which nothing has committed, since it can be asked for as one.
 const TIME: usize = 8;
@@ -24,38 +24,39 @@ const TIME: usize = 8;
 const LEAD: Duration = Duration::from_millis(20);
 /// A stored time that is further ahead of the mirrors came from a wild clock, which has been corrected.
 const MAX_SETBACK: Duration = Duration::from_secs(3600);
-/// A damaged block is left alone for this long, until `baton check` may have mended it.
-const RETRY: Duration = Duration::from_secs(60);
+/// How long a block that can't be read is left alone, while the other can be, and while neither can.
+const REST: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_secs(1);
 const READS_AT_ONCE: usize = 8;
 
-/// They borrow the addresses of life 0, which never lives.
-fn address(slot: Slot) -> BlockId {
-    outcomes::address(LifeId(0), slot.0.into())
+/// They borrow the addresses of life 0, which never lives. Releases up to 0.9 use only the first.
+fn addresses(slot: Slot) -> [BlockId; 2] {
+    [0, MAX_MEMBERS as u64].map(|first| outcomes::address(LifeId(0), first + u64::from(slot.0)))
 }
 
 pub fn is_time_block(id: BlockId) -> bool {
-    (address(Slot(0))..address(Slot(MAX_MEMBERS as u8))).contains(&id)
+    (addresses(Slot(0))[0]..=addresses(Slot(MAX_MEMBERS as u8 - 1))[1]).contains(&id)
 }
 
-/// Returns once this process's time is fit to be read.
-pub async fn recall(life: &Life, cache: &Cache) -> Result<()> {
-    let time = life.storage().time();
-    if life.view().level >= Level::THIRD {
-        life.storage().until_time_is_followed().await;
-        if !time.has_past() && !planted!("rule-27-cold-start-forgets-the-time") {
+/// Returns once this life's time is fit to be read.
+pub async fn recall(node: &NodeState) -> Result<()> {
+    let storage = node.life.storage();
+    if node.life.view().level >= Level::THIRD {
+        storage.until_time_is_followed().await;
+        // Its answers bring what the mirrors remember.
+        storage.tick(1).await.map_err(|_| Error::Evicted)?;
+        if !storage.time().has_past(node.id) && !planted!("rule-27-cold-start-forgets-the-time") {
             let slots = stream::iter(0..MAX_MEMBERS as u8).map(Ok);
-            let hear = |slot| recall_slot(life, cache, Slot(slot));
+            let hear = |slot| recall_slot(node, Slot(slot));
             slots.try_for_each_concurrent(READS_AT_ONCE, hear).await?;
         }
     }
-    time.note_past();
+    storage.time().note_past(node.id);
     Ok(())
 }
 
-async fn recall_slot(life: &Life, cache: &Cache, slot: Slot) -> Result<()> {
-    let (time, id) = (life.storage().time(), address(slot));
-    let block = unless_damaged(patiently(async || cache.read(id).await).await)?;
-    let stored = Time(block.map_or(0, |block| get_u64(&block, TIME) as i64));
+async fn recall_slot(node: &NodeState, slot: Slot) -> Result<()> {
+    let (time, stored) = (node.life.storage().time(), stored_time(&node.cache, slot).await?);
     let setback = stored.since(time.of_mirrors());
     if setback <= MAX_SETBACK {
         time.hear(stored);
@@ -63,13 +64,59 @@ async fn recall_slot(life: &Life, cache: &Cache, slot: Slot) -> Result<()> {
     }
     let seconds = setback.as_secs();
     tracing::warn!(seconds, "storage's clocks are far behind the last commits, so now() goes back");
-    store(cache, slot, Time(0)).await.map(drop)
+    for id in addresses(slot) {
+        store(node, id, Time(0)).await?;
+    }
+    Ok(())
 }
 
-/// False if the block is damaged.
-async fn store(cache: &Cache, slot: Slot, time: Time) -> Result<bool> {
-    let block = unless_damaged(patiently(async || cache.write(address(slot)).await).await)?;
-    Ok(block.map(|mut block| put_u64(&mut block, TIME, time.0 as u64)).is_some())
+/// Zero if the slot has none, or has lost it for good.
+async fn stored_time(cache: &Cache, slot: Slot) -> Result<Time> {
+    loop {
+        let (mut stored, mut has_lost_one, mut unread) = (Time(0), false, None);
+        for id in addresses(slot) {
+            match patiently(async || cache.read(id).await).await {
+                Ok(block) if Cache::is_filler(&block) => has_lost_one = true,
+                Ok(block) => stored = stored.max(Time(get_u64(&block, TIME) as i64)),
+                Err(Error::Damaged(cause)) => match cache.lost_version(id).await {
+                    Some(_) => has_lost_one = true,
+                    None => unread = Some(cause),
+                },
+                Err(error) => return Err(error),
+            }
+        }
+        if stored > Time(0) {
+            return Ok(stored);
+        } else if let Some(cause) = unread {
+            tracing::warn!(cause, "waiting for a block with the time of the last commits");
+            baton_host::sleep(RETRY).await;
+            continue;
+        } else if has_lost_one {
+            tracing::error!(
+                "the time of a node's last commits is lost, so now() goes back if storage's clocks have"
+            );
+        }
+        return Ok(stored);
+    }
+}
+
+/// A lost block is made anew. False if it can't be read, but may yet be.
+async fn store(node: &NodeState, id: BlockId, time: Time) -> Result<bool> {
+    loop {
+        match patiently(async || node.cache.write(id).await).await {
+            Ok(mut block) if !Cache::is_filler(&block) => {
+                put_u64(&mut block, TIME, time.0 as u64);
+                return Ok(true);
+            }
+            Ok(_) | Err(Error::Damaged(_)) => rare!("time: a block is damaged"),
+            Err(error) => return Err(error),
+        }
+        match Box::pin(node.read_scratch(id)).await {
+            Ok(_) => {}
+            Err(Error::Damaged(_) | Error::DiskFull | Error::Outage) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 impl Database {
@@ -81,28 +128,39 @@ impl Database {
     }
 }
 
-/// The time in this life's block.
+/// The time in this life's blocks.
 pub struct Ceiling<'a> {
-    life: &'a Life,
-    cache: &'a Cache,
+    node: &'a NodeState,
+    /// Each with the time until which it is left alone.
+    blocks: [(BlockId, Time); 2],
     pub stored: Time,
 }
 
 impl<'a> Ceiling<'a> {
-    pub fn new(life: &'a Life, cache: &'a Cache) -> Self {
-        if life.storage().time().is_following() {
-            cache.prefetch(address(life.member().slot), Mode::Exclusive);
+    pub fn new(node: &'a NodeState) -> Self {
+        let blocks = addresses(node.life.member().slot);
+        if node.life.storage().time().is_following() {
+            blocks.iter().for_each(|&id| node.cache.prefetch(id, Mode::Exclusive));
         }
-        Self { life, cache, stored: Time(0) }
+        Self { node, blocks: blocks.map(|id| (id, Time(0))), stored: Time(0) }
     }
 
     /// Logs a time that is past every reading so far, unless one has been.
     pub async fn raise(&mut self) -> Result<()> {
-        let time = self.life.storage().time();
+        let time = self.node.life.storage().time();
         let now = time.to_tell();
-        if now > self.stored && time.is_following() {
-            let is_sound = store(self.cache, self.life.member().slot, now.after(LEAD)).await?;
-            self.stored = if is_sound { now.after(LEAD) } else { now.after(RETRY) };
+        while now > self.stored && time.is_following() {
+            for (id, rests_until) in self.blocks.iter_mut().filter(|it| it.1 <= now) {
+                match store(self.node, *id, now.after(LEAD)).await? {
+                    true => self.stored = now.after(LEAD),
+                    false => *rests_until = now.after(REST),
+                }
+            }
+            if now > self.stored {
+                tracing::warn!("commits wait for a block that can store their time");
+                baton_host::sleep(RETRY).await;
+                self.blocks.iter_mut().for_each(|it| it.1 = Time(0));
+            }
         }
         Ok(())
     }

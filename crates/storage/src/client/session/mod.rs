@@ -76,8 +76,9 @@ impl Session {
             root: on(worker, Purpose::Bulk(life)).keeping(&pace),
             servers: Servers::new(Some(worker), link, Purpose::Bulk(life)).keeping(&pace),
         };
-        let ticks =
-            on_each(Purpose::Commits(life)).map(|fan| Clock::new(fan.keeping(&pace))).collect();
+        let ticks = on_each(Purpose::Commits(life))
+            .map(|fan| Clock::new(fan.keeping(&pace), life))
+            .collect();
         let reads = Vec::from_iter((0..=last_worker).map(router));
         let servers = || Servers::new(Some(last_worker), link, Purpose::Bulk(life));
         let fans = Arc::new(Fans {
