@@ -214,7 +214,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
 - [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)
 - [One rotten block keeps a lagging mirror from voting](bugs/one-rotten-block-stops-a-lagging-mirror.md)
-- [A block server that missed a wanted rollback condemned the root](bugs/forgotten-block-server-condemns-the-root.md)
 - [A full disk's last room goes to the wrong work](bugs/last-room-goes-by-tree.md)
 - [A large delete leaves too little room to truncate many partitions](bugs/truncate-of-many-partitions-needs-room.md)
 - [A small database on a full disk runs out of ballast, and commits wait](bugs/journal-keeps-the-ballast.md)

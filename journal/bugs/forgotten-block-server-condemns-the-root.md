@@ -19,8 +19,8 @@
 | The server compares the two histories. | It keeps only the last run that it saw, so it can't tell where they parted. |
 | The operator lifts the doubt. | The database would still stop first. |
 
-**Test:** `a_server_that_missed_a_wanted_rollback_only_exits`, on one mirror and on three, with a server that was down, was frozen, or comes first after a cold start. On one mirror it catches the planted `root-believes-a-server-that-it-left-behind`. `a_server_stops_a_root_whose_rollback_may_have_been_an_accident` catches `root-goes-on-from-amid-a-run`, which is the first design. The rule for one older mirror has no test of its own.
+That rule let an accident pass for a wanted rollback, and left no way on after a snapshot of a running database. [A later fix](older-root-outvotes-its-witness.md) narrowed it, and lets the operator lift the stop.
 
-**Still open:** A snapshot of a running database leaves the same folders as an accident that half of the seats missed, so the root still stops for it. Only the operator's word could tell them apart.
+**Test:** `a_server_that_missed_a_wanted_rollback_only_exits`, on one mirror and on three, with a server that was down or frozen. On one mirror it catches the planted `root-believes-a-server-that-it-left-behind`. The rule for one older mirror has no test of its own.
 
-**Cost:** Half of the seats may know nothing of a whole run, if they were away throughout while the old nodes went on, or if it lasted under 5 s. An accidental return to before that run leaves exactly the folders of the case above. No release notices it at the time. 0.8.0 stopped once a server that knew better came back, and now only that server exits. Before `baton finalize`, the list lasts only until the root restarts. A root that an earlier release has condemned stays so.
+**Cost:** See the later fix.

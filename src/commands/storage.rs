@@ -35,7 +35,7 @@ pub struct Options {
     /// Go on from this mirror alone, because both other folders are lost. Recent commits may be too
     #[arg(long, conflicts_with = "mirrors")]
     sole_survivor: bool,
-    /// Go on from a lone server's folder that was found to be an older copy, without what it lacks
+    /// Go on from a folder that stopped its server for being an older copy, without what it lacks
     #[arg(long, conflicts_with = "sole_survivor")]
     accept_older: bool,
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use baton_model::{Level, Levels, LifeId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Witness;
+use crate::history::{History, Progress, Witness, Witnesses};
 use crate::map::{Map, ServerId};
 use crate::seats::Incarnation;
 use crate::{Fingerprint, Frontier};
@@ -54,6 +54,23 @@ pub struct CheckedIn {
     pub serves: Vec<LifeId>,
     /// Left out unless it is newer than the sender's.
     pub map: Option<Arc<Map>>,
+}
+
+/// What a block server says before it exits, if it has seen more of the root than the root has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dispute {
+    pub database: u64,
+    /// Its folder's past, and where that last served.
+    pub history: History,
+    pub progress: Progress,
+    pub served_at: Option<String>,
+    /// How far the root had recorded the folder.
+    pub recorded: Progress,
+    /// What it has seen of the mirrors, and what it had when it last stored blocks.
+    pub seen: Witnesses,
+    pub seen_by_blocks: Witnesses,
+    /// The last life that it knows to have been admitted.
+    pub last_life: LifeId,
 }
 
 /// What the root saves of each block server.

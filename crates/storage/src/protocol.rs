@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
-use crate::check_in::{CheckIn, CheckedIn, FolderRecords};
+use crate::check_in::{CheckIn, CheckedIn, Dispute, FolderRecords};
 use crate::epoch::Epoch;
 use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
@@ -112,6 +112,8 @@ pub enum Hello {
     MadeAt,
     /// Answered by an `Option<Room>`. It is sent only to a server that supports level 3.
     Room,
+    /// Answered by a [`Report`], once it has been judged. It is sent only to a server that supports level 4.
+    Dispute(Box<Dispute>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ pub(crate) fn refusal(name: &str, refusal: Refusal) -> SqlError {
             );
             sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
                 .with_detail(format!(
-                    "Two storage replicas have gone on without the third, or all three at new addresses. Any change past {} that the consumer had got by then is not in the database.",
+                    "Two storage replicas have gone on without the third, or all three at new addresses, or the root from older folders. Any change past {} that the consumer had got by then is not in the database.",
                     Lsn(leap)
                 ))
                 .with_hint(format!(

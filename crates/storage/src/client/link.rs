@@ -18,6 +18,7 @@ use super::chart::{Chart, KnownServer, KnownTeam};
 use super::hedging::Hedging;
 use crate::Fingerprint;
 use crate::agreement::Decree;
+use crate::check_in::Dispute;
 use crate::epoch::Epoch;
 use crate::history::{Run, Witness, Witnesses};
 use crate::origin::Origin;
@@ -289,6 +290,20 @@ impl Link {
     /// Asks the server at `address` how full its disk is. None if it can't say.
     pub async fn ask_for_room(&self, address: &str) -> Result<Option<crate::Room>, ConnectError> {
         self.ask_about(address, &Hello::Room).await
+    }
+
+    /// Tells the mirror at `address` that it is an older copy, unless its release can't be told.
+    pub async fn dispute(&self, address: &str, dispute: Dispute) -> Result<(), ConnectError> {
+        in_time(async {
+            let (sender, mut receiver) =
+                baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
+            if receiver.levels.newest >= baton_model::Level::FOURTH {
+                sender.send(&Hello::Dispute(dispute.into()));
+                receiver.recv::<Report>().await?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     async fn ask_about<T: serde::de::DeserializeOwned>(

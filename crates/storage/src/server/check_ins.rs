@@ -42,7 +42,7 @@ pub struct Folders(pub FolderRecords);
 pub struct CheckIns {
     folder: Arc<Path>,
     /// These two are as this run found them.
-    last_life: LifeId,
+    pub last_life: LifeId,
     left_behind: Vec<u64>,
     state: Mutex<State>,
     changed: Notify,
@@ -126,8 +126,7 @@ impl CheckIns {
     }
 
     /// The folders that have not met this root since a run in which it admitted a node. Half of all seats
-    /// trusted it then, as half had to trust any other run that admitted one. So if such a folder has seen a
-    /// run that the root lacks, those seats were put back along with the root.
+    /// trusted it then.
     pub fn left_behind(&self, decree: &Decree) -> Vec<u64> {
         let (has_gone_on, state) = (decree.view.last_life > self.last_life, self.state.lock());
         let folders =

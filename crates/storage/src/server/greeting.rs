@@ -72,6 +72,11 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             );
             Err(None)
         }
+        Hello::Dispute(dispute) => {
+            service.hear_dispute(&dispute).await;
+            sender.send(&service.report());
+            Err(None)
+        }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
         Hello::Open(opening) => {
             check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
@@ -129,11 +134,11 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         service.check_ins.left_behind(&service.decree()).contains(&folder)
             && !baton_host::planted!("root-believes-a-server-that-it-left-behind")
     });
-    // Servers can lag behind a run that they trust, so its rollback may be an accident that they missed.
-    let is_of_another_run = |witness: &Witness| {
+    // The server then disputes the root, with more to go by than a witness.
+    let is_turned_away = |witness: &Witness| {
         !service.holds_all_of(witness)
-            && (!service.history.has_run(witness)
-                || baton_host::planted!("root-goes-on-from-amid-a-run"))
+            && (is_left_behind && !service.history.has_run(witness)
+                || opening.folder.is_some_and(|folder| service.is_overruled(folder)))
     };
     if let Some(ours) = place.database.filter(|&ours| ours != database) {
         return Err(refuse_other_id(service, &opening, ours));
@@ -145,7 +150,7 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         return Err(Refusal::NotSeated);
     } else if !place.needs_others() && witness.is_some_and(|it| service.history.is_ahead_of(&it)) {
         return Err(WrongFolder::SawOlder.into());
-    } else if is_left_behind && witness.is_some_and(|it| is_of_another_run(&it)) {
+    } else if witness.is_some_and(|it| is_turned_away(&it)) {
         baton_host::rare!("storage-has-left-a-block-server-behind");
         return Err(Refusal::LeftBehind);
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
@@ -168,7 +173,10 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     let is_ready = || {
         let is_seated = service.clients.lock().is_seated();
         purpose.is_between_mirrors()
-            || is_seated && !service.awaits_rise() && purpose.life().is_none_or(is_known)
+            || is_seated
+                && !service.awaits_rise()
+                && service.view_after_acceptance().is_none()
+                && purpose.life().is_none_or(is_known)
     };
     let ready = baton_host::timeout(BEAT, until_true(&service.changed, is_ready));
     ready.await.map_err(|_| Refusal::NotSeated)

@@ -40,11 +40,12 @@ pub enum ServerError {
     Older,
     #[error(
         "this folder lacks writes that storage has confirmed, so it is an older copy, and block servers \
-         may hold later changes: start on the right folder, or restore a backup"
+         may hold later changes: start on the right folder, or if it was put back on purpose, give \
+         --accept-older once to go on without them"
     )]
     OlderThanBlocks,
     #[error(
-        "this is not a lone server's folder that was found to be older: leave out --accept-older"
+        "this folder has not stopped its server for being an older copy: leave out --accept-older"
     )]
     NotOlder,
     #[error(

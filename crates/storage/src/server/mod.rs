@@ -13,6 +13,7 @@ mod clients;
 mod clock;
 mod connection;
 mod control;
+mod disputes;
 mod file;
 mod frame;
 mod gauge;
@@ -224,7 +225,8 @@ impl Server {
             }
             opened => Arc::new(opened?),
         };
-        if config.sole_survivor || config.accept_older {
+        if config.sole_survivor || config.accept_older && service.fence.read().decree.map.is_none()
+        {
             service.secede().await?;
         }
         let begin = async {

@@ -61,12 +61,16 @@ impl Service {
     pub(super) fn risen(&self, last: &View) -> Arc<View> {
         let level = self.link.levels.oldest;
         tracing::info!("the database rises from level {} to level {level}", last.level);
-        Arc::new(View {
-            number: last.number.next(),
-            members: Vec::new(),
-            unretired: last.unretired.iter().copied().chain(last.lives()).collect(),
-            level,
-            ..last.clone()
-        })
+        Arc::new(View { level, ..fencing_all(last) })
+    }
+}
+
+/// The view after `last` that has no member.
+pub fn fencing_all(last: &View) -> View {
+    View {
+        number: last.number.next(),
+        members: Vec::new(),
+        unretired: last.unretired.iter().copied().chain(last.lives()).collect(),
+        ..last.clone()
     }
 }

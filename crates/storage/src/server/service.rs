@@ -18,6 +18,7 @@ use super::check_ins::CheckIns;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::control::{ControlFiles, Record};
+use super::disputes::Disputes;
 use super::file::lock_folder;
 use super::health::Health;
 use super::holds::Holds;
@@ -64,6 +65,7 @@ pub struct Service {
     pub first_map: Option<Arc<Map>>,
     pub amendments: Amendments,
     pub check_ins: CheckIns,
+    pub disputes: Disputes,
     pub mirroring: Mirroring,
     pub dependencies: Dependencies,
     /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
@@ -117,7 +119,12 @@ impl Service {
         if is_new && (logs.disk_use() > 0 || blocks.file_count() > 0) {
             return Err(ServerError::damaged(folder, "it holds data, but no control record"));
         }
-        check_options(config, &record)?;
+        let (check_ins, mut disputes) = (CheckIns::open(folder, &record)?, Disputes::open(folder)?);
+        check_options(config, &record, disputes.is_open)?;
+        if config.accept_older && record.acceptor.decree.map.is_some() {
+            disputes.accept(check_ins.last_life, check_ins.records())?;
+            record.lineage.is_doubted &= record.place.needs_others();
+        }
         record.history.begin(Run { id: health.run, began_at: health.progress() });
 
         let seeds =
@@ -148,7 +155,8 @@ impl Service {
             holds: Mutex::new(record.holds.clone()),
             first_map: config.first_map.clone(),
             amendments: Amendments::default(),
-            check_ins: CheckIns::open(folder, &record)?,
+            check_ins,
+            disputes,
             record: Mutex::new(record),
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
             link,
@@ -358,20 +366,24 @@ impl Service {
 }
 
 /// Refuses a folder that the operator's options do not fit.
-fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerError> {
+fn check_options(
+    config: &ServerConfig,
+    record: &Record,
+    is_disputed: bool,
+) -> Result<(), ServerError> {
     let (is_mirror, folder) = (record.place.needs_others(), config.dir.clone());
     let copies = |map: &Option<Arc<Map>>| map.as_ref().map(|map| map.copies);
     let (has, wanted) = (copies(&record.acceptor.decree.map), copies(&config.first_map));
-    let is_older = record.lineage.is_doubted && !is_mirror;
+    let is_older = is_disputed || record.lineage.is_doubted && !is_mirror;
     if record.place.database.is_none() && !config.create && !config.is_mirrored() {
         Err(ServerError::NoDatabase(folder))
-    } else if has.is_some() && (config.sole_survivor || config.accept_older) {
+    } else if has.is_some() && config.sole_survivor {
         Err(ServerError::Spread)
     } else if has.is_none() && wanted.is_some() && record.place.is_whole {
         Err(ServerError::NotSpread)
     } else if let Some(has) = has.filter(|&has| wanted.is_some_and(|wanted| wanted != has)) {
         Err(ServerError::Copies(has))
-    } else if is_older && !config.accept_older && !config.is_mirrored() {
+    } else if is_older && !config.accept_older && (is_disputed || !config.is_mirrored()) {
         Err(ServerError::older(&record.acceptor.decree))
     } else if config.accept_older && !is_older {
         Err(ServerError::NotOlder)

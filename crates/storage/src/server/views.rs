@@ -120,6 +120,7 @@ impl Service {
                 let is_open = self.fence.read().is_open();
                 is_open
                     || self.awaits_cut()
+                    || self.view_after_acceptance().is_some()
                     || self.awaits_rise() && self.may_follow(&self.decree())
             };
             until_true(&self.changed, || self.mirroring.votes() && is_due()).await;
@@ -144,7 +145,7 @@ impl Service {
         if self.link.levels.are_past(last.view.level) {
             return self.decide(last, &self.risen(&last.view), last).await;
         }
-        let wish = self.proposer.wish.lock().clone();
+        let wish = self.view_after_acceptance().or_else(|| self.proposer.wish.lock().clone());
         let wish = wish.filter(|wish| {
             wish.number == last.view.number.next() && check_succession(&last.view, wish).is_ok()
         });

@@ -32,6 +32,7 @@ pub struct Rig {
     pub create: bool,
     pub first_map: Option<Arc<Map>>,
     pub sole_survivor: bool,
+    pub accept_older: bool,
     pub hold_bytes: u64,
     /// How often the server has been started.
     pub starts: Rc<Cell<u32>>,
@@ -46,6 +47,7 @@ impl Rig {
             create: true,
             first_map: None,
             sole_survivor: false,
+            accept_older: false,
             hold_bytes: u64::MAX,
             starts: Rc::default(),
             stopped_by: Rc::default(),
@@ -74,6 +76,7 @@ impl Rig {
             create: self.create,
             first_map: self.first_map.clone(),
             sole_survivor: self.sole_survivor,
+            accept_older: self.accept_older,
             hold_bytes: self.hold_bytes,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };

@@ -139,7 +139,10 @@ async fn attempt(
     candidate.liaison.link.known().folder = Some(folder.history.folder());
     let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
     loop {
-        let Some(map) = root.newest_map().await? else { return Ok(None) };
+        let newest = root.newest_map().await.map_err(ServerError::from);
+        let Some(map) = kinship::or_dispute(newest, &root.liaison, &folder).await? else {
+            return Ok(None);
+        };
         let (address, zone) = (candidate.address.clone(), config.zone.clone());
         let incarnation = Incarnation::default();
         let enrolment =
@@ -152,7 +155,10 @@ async fn attempt(
         let here = map.at_address(&candidate.address);
         let standing = map.server(id).standing;
         let was_replaced_here = standing == Standing::Gone && here.is_some();
-        if !was_replaced_here && let Some(incarnation) = claim(&root, id, &folder).await? {
+        if !was_replaced_here
+            && let Some(incarnation) =
+                kinship::or_dispute(claim(&root, id, &folder).await, &root.liaison, &folder).await?
+        {
             let replaces = here.filter(|_| standing == Standing::Leaving { heir: here });
             // A new folder has no earlier run to fence, and all nodes would dial it a second time.
             if !is_first_run {
@@ -160,6 +166,8 @@ async fn attempt(
                     .await?;
             }
             folder.record.lock().served_at = Some(candidate.address);
+            // Whichever root it reaches from now on is the one that it serves.
+            folder.record.lock().root_addresses.clear();
             return Ok(Some(Admitted { id, incarnation, folder, root }));
         }
 

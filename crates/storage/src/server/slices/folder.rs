@@ -124,6 +124,9 @@ impl Folder {
         if record.level < Level::SECOND {
             (record.served_at, record.root_addresses) = Default::default();
         }
+        if record.level >= Level::FOURTH {
+            record.last_life = self.liaison.last_life().max(record.last_life);
+        }
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;
         self.health.control.store(record.saves, SeqCst);
     }

@@ -1,6 +1,6 @@
-//! Whether a folder may show the root its witnesses.
+//! Whether a folder may show the root its witnesses, or [dispute](crate::server::disputes) it.
 //!
-//! A mirror that lacks what a witness saw takes itself for an older copy, for good. But the folder of
+//! A mirror that lacks what a witness saw takes itself for an older copy, and stops. But the folder of
 //! another copy of the database is in this root's map too, and it too has seen what this root lacks. So a
 //! folder that disagrees with the root may accuse it only if it is the very one that the root has
 //! recorded, and last served a root at these very addresses. Any other only refuses to start.
@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use baton_host::{planted, rare, sleep, timeout};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::NotAdmitted;
 use super::folder::Folder;
-use super::liaison::Root;
+use super::liaison::{Liaison, Root};
 use super::record::Record;
 use crate::MirrorState;
+use crate::check_in::Dispute;
 use crate::client::Link;
 use crate::history::Witnesses;
 use crate::map::ServerId;
@@ -53,11 +55,8 @@ pub async fn check(
                 return Ok(true);
             }
             let listed_at = root.liaison.map().server(id).address.clone();
-            let has_served_this_root = root_addresses.is_empty()
-                || root_addresses.iter().any(|it| poll.addresses.contains(it))
-                || planted!("slices-accuse-a-root-elsewhere");
-            let is_from_there =
-                has_served_this_root && served_at.as_deref().unwrap_or(address) == listed_at;
+            let is_from_there = has_served(&root_addresses, &poll.addresses)
+                && served_at.as_deref().unwrap_or(address) == listed_at;
             if poll.voting >= quorum {
                 if is_from_there && folder.reaches(&root.record_of(id).await?) {
                     return Ok(true);
@@ -72,6 +71,45 @@ pub async fn check(
         }
     };
     timeout(PATIENCE, judge).await.unwrap_or(Ok(false))
+}
+
+/// Passes an outcome on. If it is that the root is older, the mirrors are told first, since the other
+/// servers may have seen nothing.
+pub async fn or_dispute<T>(
+    outcome: Result<T, ServerError>,
+    liaison: &Liaison,
+    folder: &Folder,
+) -> Result<T, ServerError> {
+    if !matches!(outcome, Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot))) {
+        return outcome;
+    }
+    let (link, Record { served_at, root_addresses, last_life, .. }) =
+        (&liaison.link, folder.record.lock().clone());
+    let mirrors = Vec::from_iter(
+        (0..link.mirrors()).filter_map(|seat| link.addresses(seat).into_iter().next()),
+    );
+    let database = link.known().database;
+    let dispute = Dispute {
+        database,
+        history: folder.history.clone(),
+        progress: folder.health.progress(),
+        served_at,
+        recorded: liaison.ever_recorded(),
+        seen: link.witnesses(),
+        seen_by_blocks: liaison.basis().witnesses,
+        last_life: liaison.last_life().max(last_life),
+    };
+    if has_served(&root_addresses, &mirrors) {
+        // One that is away is told when this server next starts.
+        join_all(mirrors.iter().map(|address| link.dispute(address, dispute.clone()))).await;
+    }
+    outcome
+}
+
+fn has_served(last_reached_at: &[String], mirrors: &[String]) -> bool {
+    last_reached_at.is_empty()
+        || last_reached_at.iter().any(|it| mirrors.contains(it))
+        || planted!("slices-accuse-a-root-elsewhere")
 }
 
 /// Compares the witnesses with the mirrors' reports, which casts no doubt. It ends once a majority agrees,

@@ -120,8 +120,13 @@ impl Liaison {
         self.state.lock().recorded
     }
 
-    pub fn recorded_saves(&self) -> u64 {
-        self.state.lock().ever_recorded.control
+    pub fn ever_recorded(&self) -> Progress {
+        self.state.lock().ever_recorded
+    }
+
+    /// As the last check-in found it, if any has been answered.
+    pub fn last_life(&self) -> LifeId {
+        self.state.lock().grant.last_life
     }
 
     /// How many check-ins have been answered, and when the last was.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use baton_format::{Malformed, Stores, message};
 use baton_host::disk::AlignedBuffer;
-use baton_model::{Level, Levels};
+use baton_model::{Level, Levels, LifeId};
 use prost::Message;
 
 use crate::Frontier;
@@ -34,6 +34,8 @@ pub struct Record {
     pub served_at: Option<String>,
     /// Where it then reached the root's mirrors. They too are stored from level 2 on.
     pub root_addresses: Vec<String>,
+    /// The last life that the root had admitted. It is stored from level 4 on.
+    pub last_life: LifeId,
     pub block_size: usize,
     pub extent_blocks: u64,
     /// These two are set by the folder's first run.
@@ -71,6 +73,7 @@ impl Identity {
             is_enrolled: false,
             served_at: None,
             root_addresses: Vec::new(),
+            last_life: LifeId(0),
             block_size,
             extent_blocks: self.extent_size.0,
             slots: 0,
@@ -137,6 +140,7 @@ message! {
         #[prost(uint64, tag = 13)] recorded_saves: u64,
         #[prost(string, optional, tag = 14)] served_at: Option<String>,
         #[prost(string, repeated, tag = 15)] root_addresses: Vec<String>,
+        #[prost(uint32, tag = 16)] last_life: u32,
     }
     StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,

@@ -16,7 +16,7 @@ use super::cursors::Cursors;
 use super::liaison::Root;
 use super::pace::Pace;
 use super::store::Store;
-use super::{BlockServerConfig, NotAdmitted, moves};
+use super::{BlockServerConfig, NotAdmitted, kinship, moves};
 use crate::client::Servers;
 use crate::history::Witness;
 use crate::map::{Map, ServerId, SliceSet};
@@ -163,7 +163,7 @@ impl Service {
     /// It must not be cancelled.
     pub async fn save(&self) {
         self.store.folder.record.lock().cursors = self.cursors.lock().to_save();
-        self.store.folder.record.lock().recorded_saves = self.root.liaison.recorded_saves();
+        self.store.folder.record.lock().recorded_saves = self.root.liaison.ever_recorded().control;
         self.store.folder.save().await;
     }
 
@@ -185,16 +185,24 @@ impl Service {
 
     async fn keep_checking_in(self: Arc<Self>) {
         let (liaison, blocks) = (&self.root.liaison, &self.store.blocks);
+        let mut last_life = self.store.folder.record.lock().last_life;
         let failure = loop {
             // This check-in serves whoever has asked for one so far.
             liaison.is_wanted.notified().now_or_never();
             let (began, reached, condition) =
                 (baton_host::now(), self.witness(), *self.condition.lock());
-            match self.root.check_in(self.id, self.incarnation, Some(reached), condition).await {
+            let answer =
+                self.root.check_in(self.id, self.incarnation, Some(reached), condition).await;
+            match kinship::or_dispute(answer, liaison, &self.store.folder).await {
                 Ok(record) if record.claimed == self.incarnation => blocks.drop_fenced(),
                 Ok(_) if planted!("slices-outlive-their-incarnation") => {}
                 Ok(_) => break NotAdmitted::Superseded.into(),
                 Err(error) => break error,
+            }
+            // A dispute goes by it, however soon this run ends.
+            if std::mem::replace(&mut last_life, liaison.last_life()) < last_life {
+                let service = self.clone();
+                spawn(async move { service.save().await });
             }
             let rest = CHECK_IN_SHARE * self.map().present().count() as u32;
             if began.elapsed() < rest {

@@ -2,6 +2,7 @@
 
 mod copies;
 mod disks;
+mod disputes;
 mod fences;
 mod folders;
 mod lone_reads;

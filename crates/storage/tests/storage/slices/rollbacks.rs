@@ -5,18 +5,19 @@ use std::path::Path;
 use baton_model::{Level, Lsn};
 use baton_simhost::{DiskImage, Machine};
 
+use super::disputes::{restart_root, until_the_root_stops};
 use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
 use super::tell;
 use crate::rig::{FOLDER, Rig, admit, install, pause};
 
 const BUGS: [&str; 2] = ["slices-trust-an-older-root", "root-admits-nodes-untrusted"];
 
-fn images(stage: &Stage) -> Vec<DiskImage> {
+pub fn images(stage: &Stage) -> Vec<DiskImage> {
     Vec::from_iter(stage.roots.iter().map(|root| root.machine.disk().image()))
 }
 
 /// The member is cut off first, so that only the block servers are left to know better.
-fn restart_root_on(stage: &Stage, images: Vec<DiskImage>) {
+pub fn restart_root_on(stage: &Stage, images: Vec<DiskImage>) {
     for (root, image) in stage.roots.iter().zip(images) {
         Machine::current().link_to(root.machine).cut_both_ways();
         root.restart_on(image);
@@ -32,8 +33,14 @@ async fn assert_nobody_is_admitted(stage: &Stage, let_in: impl Fn(&Holder)) {
     assert!(within(3000, &mut joined).await.is_none());
     stage.holders.iter().for_each(let_in);
     assert!(within(8000, &mut joined).await.is_none());
-    for server in &stage.holders {
-        server.exits_with("the root's folders are older").await;
+    // The first to find out stops the root, for which any other then waits.
+    until_the_root_stops(stage).await;
+    let exits = Vec::from_iter(stage.holders.iter().filter_map(Holder::stopped_by));
+    assert!(
+        !exits.is_empty() && exits.iter().all(|it| it.contains("the root's folders are older"))
+    );
+    for server in stage.holders.iter().filter(|it| it.stopped_by().is_none()) {
+        assert!(server.figures().is_none(), "it has served");
     }
     node.kill();
 }
@@ -134,20 +141,30 @@ fn a_lone_root_whose_check_ins_are_damaged_is_not_taken_for_older() {
     }
 }
 
+/// What the database has been through since its snapshot, beside some writes.
+#[derive(Clone, Copy, PartialEq)]
+enum Since {
+    Nothing,
+    RootsRestart,
+    /// That, and the admission of a node.
+    ColdStart,
+}
+
 /// Puts all folders back, but for the last server's, and lets the database go on.
-async fn go_on_without_the_last(
-    mirrors: usize,
-    is_between_runs: bool,
-    leave: fn(Machine),
-) -> Stage {
-    let stage = if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
-    install(&stage.storage, |view| view.level = Level::THIRD).await;
+async fn go_on_without_the_last(mirrors: usize, since: Since, leave: fn(Machine)) -> Stage {
+    let mut stage =
+        if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
+    install(&stage.storage, |view| view.level = Level::FOURTH).await;
     stage.write(1..2).await;
     pause(6000).await;
     let snapshots = Vec::from_iter(stage.holders.iter().map(|it| it.machine.disk().image()));
     let older = images(&stage);
-    if is_between_runs {
+    if since != Since::Nothing {
         stage.roots.iter().for_each(Rig::restart);
+    }
+    if since == Since::ColdStart {
+        pause(2000).await;
+        stage.session = admit(&stage.storage).await;
     }
     stage.session.append(Lsn(0), "a change".into()).await.unwrap();
     stage.write(2..9).await;
@@ -181,12 +198,12 @@ const ABSENCES: [Absence; 3] = [
 
 #[test]
 fn a_server_that_missed_a_wanted_rollback_only_exits() {
-    for (mirrors, is_between_runs) in [(1, true), (3, true), (3, false)] {
-        for (leave, come_back) in ABSENCES {
+    for mirrors in [1, 3] {
+        for &(leave, come_back) in &ABSENCES[..2] {
             // Three mirrors that have all restarted may take each other's word in any case.
             let bugs = ["root-believes-a-server-that-it-left-behind"];
             tell(&bugs[..usize::from(mirrors == 1)], move || async move {
-                let stage = go_on_without_the_last(mirrors, is_between_runs, leave).await;
+                let stage = go_on_without_the_last(mirrors, Since::ColdStart, leave).await;
                 come_back(&stage);
                 stage.holders[2].exits_with("put back on purpose").await;
                 stage.holders[..2].iter().for_each(Holder::restart);
@@ -200,27 +217,32 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
     }
 }
 
-#[baton_bugs::open_bug("forgotten-block-server-condemns-the-root", "the root has stopped")]
-#[test]
-fn one_that_missed_the_return_to_a_running_databases_snapshot_does_not_stop_the_root() {
-    let (leave, come_back) = ABSENCES[0];
-    baton_simhost::run(0, async move {
-        let stage = go_on_without_the_last(1, false, leave).await;
-        come_back(&stage);
-        pause(5000).await;
-        assert!(stage.roots[0].stopped_by().is_none(), "the root has stopped");
-    });
-}
-
 /// The two servers that were put back are just like two that had heard nothing of the later commits.
 #[test]
-fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
-    for (leave, come_back) in ABSENCES {
-        tell(&["root-goes-on-from-amid-a-run"], move || async move {
-            let stage = go_on_without_the_last(1, false, leave).await;
-            come_back(&stage);
-            pause(5000).await;
-            assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
-        });
+fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident_until_the_operator_lifts_that() {
+    let unproven =
+        [Since::Nothing, Since::RootsRestart].map(|since| ABSENCES.map(|it| (since, it)));
+    // A root that has restarted again no longer knows which lives it had when it was put back.
+    for (since, (leave, come_back)) in
+        [&unproven.concat()[..], &[(Since::ColdStart, ABSENCES[2])]].concat()
+    {
+        for mirrors in [1, 3] {
+            tell(&[], move || async move {
+                let mut stage = go_on_without_the_last(mirrors, since, leave).await;
+                come_back(&stage);
+                until_the_root_stops(&stage).await;
+                restart_root(&mut stage, true);
+                stage.holders.iter().for_each(Holder::restart);
+                stage.holders[2].exits_with("put back on purpose").await;
+                let storage = stage.roots[0].connect().await;
+                let last_life = stage.session.life();
+                let stage = Stage { session: admit(&storage).await, storage, ..stage };
+                assert!(stage.session.life().has_skipped_since(last_life));
+                stage.assert_reads(3).await;
+                stage.holders[2].restart_on(DiskImage::default());
+                stage.settle().await;
+                stage.write(4..5).await;
+            });
+        }
     }
 }

@@ -1,0 +1,89 @@
+//! A root that is put back, while only one block server of three has seen what came after.
+
+use baton_model::Lsn;
+use baton_simhost::{DiskImage, Machine};
+
+use super::rollbacks::{images, restart_root_on};
+use super::stage::{Holder, Stage, member, soon, within};
+use super::tell;
+use crate::rig::{Rig, pause};
+
+/// Starts the root on its older folders, and returns its latest. All block servers are stopped.
+async fn lose_a_run(mirrors: usize) -> (Stage, Vec<DiskImage>) {
+    let stage = if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
+    stage.write(1..2).await;
+    pause(6000).await;
+    stage.holders[..2].iter().for_each(Holder::stop);
+    let older = images(&stage);
+    stage.roots.iter().for_each(Rig::restart);
+    stage.session.append(Lsn(0), "a commit".into()).await.unwrap();
+    pause(6000).await;
+    stage.holders[2].stop();
+    let latest = images(&stage);
+    restart_root_on(&stage, older);
+    (stage, latest)
+}
+
+pub async fn until_the_root_stops(stage: &Stage) {
+    let is_stopped = |root: &Rig| root.stopped_by().is_some_and(|it| it.contains("an older copy"));
+    soon("the root stops", || stage.roots.iter().all(is_stopped)).await;
+}
+
+pub fn restart_root(stage: &mut Stage, accept_older: bool) {
+    for root in &mut stage.roots {
+        *root = root.afresh();
+        root.accept_older = accept_older;
+        root.restart();
+        root.accept_older = false;
+    }
+}
+
+async fn assert_admits(stage: &Stage) -> Machine {
+    within(10_000, member(&stage.roots[0])).await.expect("a node is admitted").0
+}
+
+#[test]
+fn a_witness_that_comes_first_stops_the_root_until_its_latest_folders_are_back() {
+    for mirrors in [1, 3] {
+        tell(&[], move || async move {
+            let (mut stage, latest) = lose_a_run(mirrors).await;
+            stage.holders[2].restart();
+            until_the_root_stops(&stage).await;
+            stage.holders[2].stop();
+            stage.holders[..2].iter().for_each(Holder::restart);
+            restart_root(&mut stage, false);
+            until_the_root_stops(&stage).await;
+
+            restart_root_on(&stage, latest);
+            stage.holders[2].restart();
+            assert_admits(&stage).await;
+            soon("the witness serves", || stage.holders[2].figures().is_some()).await;
+        });
+    }
+}
+
+#[test]
+fn one_that_comes_late_stops_it_until_the_operator_accepts_the_loss() {
+    for mirrors in [1, 3] {
+        tell(&[], move || async move {
+            let (mut stage, _) = lose_a_run(mirrors).await;
+            stage.holders[..2].iter().for_each(Holder::restart);
+            assert_admits(&stage).await.kill();
+            stage.holders[2].restart();
+            until_the_root_stops(&stage).await;
+
+            // The word is given once, and outlasts a restart.
+            for accept_older in [true, false] {
+                restart_root(&mut stage, accept_older);
+                stage.holders[2].restart();
+                stage.holders[2].exits_with("put back on purpose").await;
+                assert_admits(&stage).await.kill();
+                assert!(stage.roots.iter().all(|root| root.stopped_by().is_none()));
+            }
+            restart_root(&mut stage, true);
+            let is_refused =
+                || stage.roots[0].stopped_by().is_some_and(|it| it.contains("leave out"));
+            soon("the option is refused", is_refused).await;
+        });
+    }
+}
