@@ -2,7 +2,7 @@
 
 use baton_values::Oid;
 
-use super::{IndexState, Table};
+use super::{Index, IndexState, Table};
 
 bitflags::bitflags! {
     /// The kinds of change that a publication carries.
@@ -74,13 +74,20 @@ impl Publication {
 }
 
 impl Table {
-    /// The position of the index by which consumers of its changes find a row.
+    /// The position of the index by which consumers of its changes find a row. Release 0.9 let a column of
+    /// that index lose its `NOT NULL`, and it is then no key.
     pub fn identity_index(&self) -> Option<usize> {
         let wanted = match self.publishing.identity {
             ReplicaIdentity::Default => self.primary_key()?.oid,
             ReplicaIdentity::Index => self.publishing.index?,
             ReplicaIdentity::Nothing | ReplicaIdentity::Full => return None,
         };
-        self.indexes.iter().position(|it| it.oid == wanted && it.state != IndexState::Abandoned)
+        let is_key = |index: &Index| {
+            index.state != IndexState::Abandoned
+                && index
+                    .key_columns()
+                    .is_some_and(|key| key.iter().all(|&at| self.columns[at].not_null))
+        };
+        self.indexes.iter().position(|it| it.oid == wanted && is_key(it))
     }
 }

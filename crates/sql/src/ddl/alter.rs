@@ -338,11 +338,11 @@ impl Draft<'_> {
         let (env, column) = (self.env, self.table.columns[at].clone());
         let it = format!("column \"{}\" of relation \"{}\"", column.name, self.table.name);
         let not_ready = |fault: &str| sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{it} {fault}");
-        let in_primary_key = self
-            .table
-            .primary_key()
-            .and_then(|key| key.key_columns())
-            .is_some_and(|key| key.contains(&at));
+        let has_it = |key: &Index| key.key_columns().is_some_and(|key| key.contains(&at));
+        let in_primary_key = self.table.primary_key().is_some_and(has_it);
+        let in_identity =
+            self.table.identity_index().is_some_and(|it| has_it(&self.table.indexes[it]))
+                && !baton_host::planted!("identity-may-take-nulls");
         match (change, &column.default) {
             (ColumnChange::Tune, _) => {}
             (ColumnChange::Reservable(is_on), _) => self.set_reservable(at, *is_on)?,
@@ -369,6 +369,13 @@ impl Draft<'_> {
                 return Err(sql_error!(
                     INVALID_TABLE_DEFINITION,
                     "column \"{name}\" is in a primary key"
+                ));
+            }
+            (ColumnChange::NotNull(false), _) if in_identity => {
+                let name = &column.name;
+                return Err(sql_error!(
+                    INVALID_TABLE_DEFINITION,
+                    "column \"{name}\" is in index used as replica identity"
                 ));
             }
             (ColumnChange::NotNull(required), _) => {

@@ -26,6 +26,7 @@ mod faults;
 mod feed;
 mod feed_additions;
 mod feed_definitions;
+mod feed_keys;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;
