@@ -34,6 +34,7 @@ fn audiences(publications: &[Publication], table: &Table) -> Vec<Audience> {
 
 impl Access {
     pub async fn publications(&self) -> Result<Vec<Publication>> {
+        baton_host::rare!("catalog: the publications are read");
         Ok(self.store().get(PUBLICATIONS_KEY).await?.unwrap_or_default())
     }
 
@@ -113,6 +114,20 @@ impl Access {
             parent => parent?,
         };
         Ok(matches!(parent, Some(Relation::Table(it)) if it.security.is_enabled))
+    }
+
+    /// The same of the table as it is stored at this moment. One that is gone has none.
+    pub async fn is_secured_now(&self, table: Oid) -> Result<bool> {
+        let mut next = Some(table);
+        while let Some(oid) = next
+            && let Some(Relation::Table(table)) = self.peek_at(oid).await?
+        {
+            if table.security.is_enabled {
+                return Ok(true);
+            }
+            next = table.partition_of.as_ref().map(|of| of.parent);
+        }
+        Ok(false)
     }
 
     async fn publications_in_force(&self) -> Result<Vec<Publication>> {

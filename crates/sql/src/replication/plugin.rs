@@ -15,6 +15,8 @@ use super::no_publication;
 struct Known {
     record: Bytes,
     wanted: Actions,
+    /// Whether it had row security when it was written, and whether it was found to have that since.
+    was_secured: bool,
     is_secured: bool,
     /// What the consumer must hear before the next change.
     unsent: Vec<Bytes>,
@@ -87,8 +89,18 @@ impl Plugin {
         })
     }
 
-    /// Gives `send` the messages that an item leads to, each with the position for its frame.
-    pub fn take(&mut self, item: Item, send: &mut impl FnMut(Position, Bytes)) -> Result<()> {
+    /// Says whether a table that [`Self::take`] has named has row security now.
+    pub fn set_secured(&mut self, table: Oid, is_secured: bool) {
+        self.tables.entry(table).and_modify(|known| known.is_secured = is_secured);
+    }
+
+    /// Gives `send` the messages that an item leads to, each with the position for its frame. It names a
+    /// table whose changes may follow, if row security could hide those from this consumer.
+    pub fn take(
+        &mut self,
+        item: Item,
+        send: &mut impl FnMut(Position, Bytes),
+    ) -> Result<Option<Oid>> {
         match item {
             Item::Begin(at, stamp) => self.unannounced = Some((at, stamp)),
             Item::Commit(stamp) if let Some((name, _)) = self.dropped.first() => {
@@ -111,6 +123,8 @@ impl Plugin {
             }
             Item::Record(_, record) if let Some(table) = Description::table_of(&record) => {
                 self.learn(table, &record)?;
+                let may_hide = !self.bypasses_policies && !self.tables[&table].wanted.is_empty();
+                return Ok(may_hide.then_some(table));
             }
             Item::Record(_, record) if let Some(table) = Layout::table_of(&record) => {
                 if self.layouts.get(&table).is_none_or(|known| known.0 != record) {
@@ -137,7 +151,7 @@ impl Plugin {
                     b'I' => Actions::INSERT,
                     b'U' => Actions::UPDATE,
                     b'D' => Actions::DELETE,
-                    _ => return self.take_other(at, record, send),
+                    _ => return self.take_other(at, record, send).map(|()| None),
                 };
                 let table = Oid::from_be_bytes(*record[1..].first_chunk().ok_or_else(malformed)?);
                 if self.prepare_for(table, action, send)? {
@@ -145,7 +159,7 @@ impl Plugin {
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn take_other(
@@ -189,7 +203,9 @@ impl Plugin {
                 Description::decode(record.clone()).ok_or_else(malformed)?;
             let own = audiences.iter().filter(|it| self.publications.contains(&it.publication));
             let wanted = own.map(|it| it.actions).collect();
-            self.tables.insert(table, Known { record, wanted, is_secured, unsent: messages });
+            let known =
+                Known { record, wanted, was_secured: is_secured, is_secured, unsent: messages };
+            self.tables.insert(table, known);
         }
         Ok(())
     }
@@ -211,7 +227,7 @@ impl Plugin {
         let known = self.tables.get_mut(&table).ok_or_else(malformed)?;
         if !known.wanted.contains(action) {
             return Ok(false);
-        } else if known.is_secured && !self.bypasses_policies {
+        } else if (known.was_secured || known.is_secured) && !self.bypasses_policies {
             let message = format!("permission denied to stream the table with OID {table}");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}")
                 .with_detail("It has row security, so the role needs BYPASSRLS."));

@@ -27,6 +27,7 @@ mod feed;
 mod feed_additions;
 mod feed_definitions;
 mod feed_keys;
+mod feed_policies;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_host::{Instant, now};
+use baton_model::HashMap;
 use baton_pgoutput::{Frame, Lsn, Options, Time};
 use baton_transactions::feed::{Claim, Cursor, Position};
-use baton_values::{Result, sql_error};
+use baton_values::{Oid, Result, sql_error};
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 
@@ -33,9 +34,12 @@ const ITEMS_PER_TURN: usize = 2048;
 
 struct Sender<'s> {
     env: &'s Environment,
+    runner: &'s Runner,
     claim: &'s Claim,
     cursor: Cursor<'s>,
     plugin: Plugin,
+    /// Whether each table that it has looked up since the last fetch has row security.
+    secured: HashMap<Oid, bool>,
     /// The consumer's highest confirmation, and the last that was stored, with its time.
     confirmed: Position,
     stored: (Position, Instant),
@@ -114,20 +118,36 @@ impl Sender<'_> {
         Ok(())
     }
 
+    /// A table may have got row security after it was written, even in the same transaction. This look comes
+    /// after the fetch, and so after the commit of all that is about to be sent.
+    async fn look_up(&mut self, table: Oid) -> Outcome {
+        if !self.secured.contains_key(&table) {
+            self.runner.block.enter()?;
+            self.secured.insert(table, self.env.access.is_secured_now(table).await?);
+            self.runner.block.forget_transaction();
+        }
+        self.plugin.set_secured(table, self.secured[&table]);
+        Ok(())
+    }
+
     async fn fill(&mut self) -> Result<bool> {
+        self.secured.clear();
         self.env.on_feed(self.cursor.fill()).await?.map_err(|it| refusal(self.claim.name(), it))
     }
 
     /// Buffers some more of the stream, or a keepalive if one is due.
-    async fn produce(&mut self, client: &mut dyn Client) -> Result<()> {
+    async fn produce(&mut self, client: &mut dyn Client) -> Outcome {
         let time = self.time();
         self.is_caught_up = false;
         for _ in 0..ITEMS_PER_TURN {
             if let Some(item) = self.cursor.take().or_sql()? {
-                self.plugin.take(item, &mut |at, message| {
+                let described = self.plugin.take(item, &mut |at, message| {
                     let frame = Frame::Data { start: Lsn(at), end: Lsn(at), time, message };
                     send(client, &frame, &mut self.frame);
                 })?;
+                if let Some(table) = described {
+                    self.look_up(table).await?;
+                }
             } else if client.buffered() > 0 {
                 break;
             } else if !self.fill().await? {
@@ -181,9 +201,11 @@ impl Conversation<'_> {
         self.link.flush().await?;
         let mut sender = Sender {
             env,
+            runner: self.runner,
             claim: &claim,
             cursor,
             plugin,
+            secured: HashMap::default(),
             confirmed: 0,
             stored: (0, now()),
             told: (0, now()),

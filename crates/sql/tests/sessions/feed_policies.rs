@@ -1,0 +1,50 @@
+//! A stream shows no row that row security hides.
+
+use crate::feed::{drain_as, published};
+use crate::harness::*;
+
+const SCHEMA: &str = "CREATE USER u REPLICATION; CREATE TABLE plain (id int);
+    CREATE TABLE m (id int) PARTITION BY RANGE (id); CREATE TABLE m1 PARTITION OF m DEFAULT";
+const REFUSED: &str = "ERROR:  42501";
+
+#[test]
+fn rows_from_before_a_table_got_row_security_are_refused_while_it_has_that() {
+    for (writes, table, stream) in [
+        ("CREATE TABLE born (id int); INSERT INTO born VALUES (1)", "born", "born(*id) +born:1"),
+        ("INSERT INTO plain VALUES (1); COMMIT", "plain", "plain(*id) +plain:1"),
+        ("INSERT INTO m VALUES (1); COMMIT", "m", "m1(*id) +m1:1"),
+    ] {
+        baton_simhost::run(1, async move {
+            let (_, node, mut session) = published(&Cluster::new(), SCHEMA).await;
+            session.run(&format!("{writes}; ALTER TABLE {table} ENABLE ROW LEVEL SECURITY")).await;
+            assert_eq!(drain_as(&node, "u", "p").await, REFUSED, "{table}");
+            session.run(&format!("ALTER TABLE {table} DISABLE ROW LEVEL SECURITY")).await;
+            assert_eq!(drain_as(&node, "u", "p").await, format!("{{ {stream} }}"));
+        });
+    }
+}
+
+#[test]
+fn a_running_stream_refuses_a_partition_whose_parent_was_secured_beside_its_writer() {
+    baton_simhost::run(1, async {
+        let (one, other, mut session) = published(&Cluster::new(), SCHEMA).await;
+        let login = [("user", "u"), ("database", "baton"), ("replication", "database")];
+        let mut consumer = other.connect_with(&login).await.unwrap();
+        let options = "proto_version '1', publication_names 'p'";
+        consumer.send([query(&format!("START_REPLICATION SLOT s LOGICAL 0/0 ({options})"))]);
+        session.run("INSERT INTO m1 VALUES (1234567)").await;
+        while !consumer.next_reply().await.contains("1234567") {}
+
+        let mut writer = one.connect().await;
+        writer.run("BEGIN; INSERT INTO m1 VALUES (2)").await;
+        session.run("ALTER TABLE m ENABLE ROW LEVEL SECURITY").await;
+        writer.run("INSERT INTO m1 VALUES (7654321); COMMIT").await;
+        loop {
+            let reply = consumer.next_reply().await;
+            assert!(!reply.contains("7654321"), "a hidden row is sent");
+            if reply == REFUSED {
+                break;
+            }
+        }
+    });
+}
