@@ -12,12 +12,14 @@ use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlState};
 
 use crate::store::{CAPTURED_KEY, MARKED_KEY, PUBLICATIONS_KEY};
-use crate::{Access, Audience, Publication, Relation, Table};
+use crate::{Access, Audience, OrSqlError, Publication, Relation, Table};
 
 /// That of `pg_publication`, which nothing else locks.
 const PUBLISHING_LOCK: Oid = 6104;
 /// That of `pg_publication_rel`, likewise.
 const MESSAGES_LOCK: Oid = 6106;
+/// To look at this many takes about as long as one operation on a row.
+const PUBLICATIONS_PER_OPERATION: usize = 64;
 
 /// Which databases have a part in the feed. They change only under the lock of its head.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -134,26 +136,55 @@ impl Access {
         if self.is_captured().await? { self.publications().await } else { Ok(Vec::new()) }
     }
 
-    /// Those that need [`Self::update_audiences`].
+    /// Those that need [`Self::update_audiences`]. This also runs outside sessions, where no meter could stop it.
     pub async fn outdated_tables(&self) -> Result<Vec<Oid>> {
-        let publications = self.publications_in_force().await?;
-        let is_outdated = |relation: &&Relation| matches!(relation, Relation::Table(it) if it.publishing.audiences != audiences(&publications, it));
-        let relations = self.all_relations(Sight::Latest).await?;
-        Ok(relations.iter().filter(is_outdated).map(|it| it.oid).collect())
+        let (publications, mut outdated) = (self.publications_in_force().await?, Vec::new());
+        for relation in self.all_relations(Sight::Latest).await?.iter() {
+            self.pace_among(&publications).await?;
+            if let Relation::Table(table) = relation
+                && table.publishing.audiences != audiences(&publications, table)
+            {
+                outdated.push(table.oid);
+            }
+        }
+        Ok(outdated)
     }
 
-    /// Waits for a table's writers, and keeps new ones out until the transaction ends.
-    pub async fn update_audiences(&self, table: Oid) -> Result<()> {
+    /// Call it before each pass over the publications.
+    async fn pace_among(&self, publications: &[Publication]) -> Result<()> {
+        for _ in 0..=publications.len() / PUBLICATIONS_PER_OPERATION {
+            self.transaction().connection().pace().await.or_sql()?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the first table's writers, and keeps new ones out until the transaction ends. It goes on with
+    /// the others for as long as it needn't wait, and says how many it has done.
+    pub async fn update_audiences(&self, tables: &[Oid]) -> Result<usize> {
         let publications = self.publications_in_force().await?;
+        for (done, &table) in tables.iter().enumerate() {
+            self.pace_among(&publications).await?;
+            let wait = if done == 0 { Wait::Block } else { Wait::NoWait };
+            match self.update_one(&publications, table, wait).await {
+                Err(error) if done > 0 && error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    return Ok(done);
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(tables.len())
+    }
+
+    async fn update_one(&self, publications: &[Publication], table: Oid, wait: Wait) -> Result<()> {
         let lock = match baton_host::planted!("feed-rule-7-open-writers-go-unrecorded") {
             true => TableLock::ShareUpdateExclusive,
             false => TableLock::ShareRowExclusive,
         };
-        let Some(Relation::Table(old)) = self.by_oid(table, lock, Wait::Block).await? else {
+        let Some(Relation::Table(old)) = self.by_oid(table, lock, wait).await? else {
             return Ok(());
         };
         let mut table = Table::clone(&old);
-        table.publishing.audiences = audiences(&publications, &table);
+        table.publishing.audiences = audiences(publications, &table);
         if table == *old {
             return Ok(());
         }

@@ -32,7 +32,12 @@ pub enum BadCommand {
     Syntax(String),
     #[error("{0}")]
     Unsupported(&'static str),
+    #[error("a replication command may have at most {MAX_BYTES} bytes")]
+    TooLong,
 }
+
+/// All that is done with a command is in proportion to its length, and none of it is metered.
+const MAX_BYTES: usize = 1 << 20;
 
 const PHYSICAL: BadCommand = BadCommand::Unsupported("physical replication");
 const OF_PHYSICAL: [&str; 4] =
@@ -140,18 +145,22 @@ impl Words<'_> {
 impl Command {
     /// `None` for any other text, which is SQL.
     pub fn parse(text: &str) -> Result<Option<Self>, BadCommand> {
-        let mut words = Words(text);
-        let command = if words.take("IDENTIFY_SYSTEM") {
-            Self::IdentifySystem
-        } else if words.take("CREATE_REPLICATION_SLOT") {
-            words.create_slot()?
-        } else if words.take("DROP_REPLICATION_SLOT") {
-            Self::DropSlot { name: words.name()?, waits: words.take("WAIT") }
-        } else if words.take("START_REPLICATION") {
-            words.start()?
-        } else {
-            return if OF_PHYSICAL.contains(&words.peek()) { Err(PHYSICAL) } else { Ok(None) };
+        let mut words = Words(&text[..text.floor_char_boundary(MAX_BYTES)]);
+        let rest: fn(&mut Words) -> Result<Self, BadCommand> = match words.peek() {
+            "IDENTIFY_SYSTEM" => |_| Ok(Self::IdentifySystem),
+            "CREATE_REPLICATION_SLOT" => |words| words.create_slot(),
+            "DROP_REPLICATION_SLOT" => {
+                |words| Ok(Self::DropSlot { name: words.name()?, waits: words.take("WAIT") })
+            }
+            "START_REPLICATION" => |words| words.start(),
+            word if OF_PHYSICAL.contains(&word) => return Err(PHYSICAL),
+            _ => return Ok(None),
         };
+        if text.len() > MAX_BYTES {
+            return Err(BadCommand::TooLong);
+        }
+        words.skip();
+        let command = rest(&mut words)?;
         words.take(";");
         if words.0.trim().is_empty() { Ok(Some(command)) } else { Err(words.unexpected()) }
     }

@@ -1,5 +1,7 @@
 //! Publications, and what a table's writers need to know of them.
 
+use std::collections::BTreeMap;
+
 use baton_values::Oid;
 
 use super::{Index, IndexState, Table};
@@ -22,7 +24,7 @@ pub struct Publication {
     pub owner: Oid,
     pub has_all_tables: bool,
     /// Each table's OID, with that of its row in `pg_publication_rel`. Some may have been dropped.
-    pub tables: Vec<(Oid, Oid)>,
+    pub tables: BTreeMap<Oid, Oid>,
     pub actions: Actions,
     pub comment: Option<String>,
     /// How often it has been altered.
@@ -60,7 +62,7 @@ pub struct Publishing {
 
 impl Publication {
     pub fn lists(&self, table: Oid) -> bool {
-        self.tables.iter().any(|(listed, _)| *listed == table)
+        self.tables.contains_key(&table)
     }
 
     /// Whether it carries the rows of this table. A partitioned one has none of its own.

@@ -3,6 +3,7 @@
 use baton_catalog::{
     Actions, Database, IndexState, OrSqlError, Privileges, Publication, Relation, ReplicaIdentity,
 };
+use baton_model::HashSet;
 use baton_query::Existence;
 use baton_syntax::Name;
 use baton_syntax::code::{PublicationChange, PublicationCommand};
@@ -26,7 +27,7 @@ pub(super) async fn run(env: &Env, command: &PublicationCommand) -> Result<()> {
                 name: name.clone(),
                 owner: env.access.role(),
                 has_all_tables: tables.is_none(),
-                tables: Vec::new(),
+                tables: Default::default(),
                 actions: actions.unwrap_or(Actions::all()),
                 comment: None,
                 revision: 0,
@@ -43,12 +44,14 @@ pub(super) async fn run(env: &Env, command: &PublicationCommand) -> Result<()> {
             add(&mut all, publication)?;
         }
         PublicationCommand::Drop { names, if_exists } => {
+            let mut kept = HashSet::from_iter(all.iter().map(|it| it.name.clone()));
             for name in names {
                 env.pace().await?;
-                if all.extract_if(.., |it| it.name == *name).next().is_none() {
+                if !kept.remove(name) {
                     skip_or_fail(env, *if_exists, no_publication(name))?;
                 }
             }
+            all.retain(|it| kept.contains(&it.name));
         }
     }
     save(env, all).await
@@ -61,8 +64,9 @@ async fn save(env: &Env, all: Vec<Publication>) -> Result<()> {
         return Ok(());
     }
     for (some, others, exists) in [(&before, &all, false), (&all, &before, true)] {
-        let others = baton_model::HashSet::from_iter(others.iter().map(|it| &it.name));
+        let others = HashSet::from_iter(others.iter().map(|it| &it.name));
         for Publication { name, .. } in some.iter().filter(|it| !others.contains(&it.name)) {
+            env.pace().await?;
             let changes = env.access.changes_counted();
             Existence { publication: name, exists, changes }.record(&**env).await?;
         }
@@ -72,6 +76,7 @@ async fn save(env: &Env, all: Vec<Publication>) -> Result<()> {
 
 /// Gives the publications of some roles to an heir, or else drops them.
 pub(super) async fn dispose(env: &Env, owners: &[Oid], heir: Option<Oid>) -> Result<()> {
+    let owners = HashSet::from_iter(owners);
     let is_theirs = |it: &Publication| owners.contains(&it.owner);
     if !env.access.publications().await?.iter().any(is_theirs) {
         return Ok(());
@@ -81,6 +86,7 @@ pub(super) async fn dispose(env: &Env, owners: &[Oid], heir: Option<Oid>) -> Res
     match heir {
         Some(heir) => {
             for publication in all.iter_mut().filter(|it| is_theirs(it)) {
+                env.pace().await?;
                 give(env, publication, heir).await?;
             }
         }
@@ -113,8 +119,8 @@ async fn require_right(env: &Env, command: &PublicationCommand) -> Result<()> {
         PublicationCommand::Alter(name, _) => std::slice::from_ref(name),
         PublicationCommand::Drop { names, .. } => names,
     };
-    let all = env.access.publications().await?;
-    let mut named = all.iter().filter(|it| names.contains(&it.name)).peekable();
+    let (all, wanted) = (env.access.publications().await?, HashSet::from_iter(names));
+    let mut named = all.iter().filter(|it| wanted.contains(&it.name)).peekable();
     match (named.peek(), command) {
         (None, PublicationCommand::Drop { if_exists: true, .. }) => {
             env.access.require_on_database(Privileges::CREATE)
@@ -137,8 +143,8 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
     let name = publication.name.clone();
     let existing =
         Vec::from_iter(env.access.all_relations(Sight::Latest).await?.iter().map(|it| it.oid));
-    let existing = baton_model::HashSet::from_iter(existing);
-    publication.tables.retain(|(table, _)| existing.contains(table));
+    let existing = HashSet::from_iter(existing);
+    publication.tables.retain(|table, _| existing.contains(table));
     match change {
         AddTables(_) | SetTables(_) | DropTables(_) if publication.has_all_tables => {
             let message = format!("publication \"{name}\" is defined as FOR ALL TABLES");
@@ -151,11 +157,12 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
         }
         DropTables(names) => {
             for name in names {
+                env.pace().await?;
                 let table = env
                     .access
                     .relation(name.qualifier(), &name.name, TableLock::AccessShare)
                     .await?;
-                if publication.tables.extract_if(.., |it| it.0 == table.oid).next().is_none() {
+                if publication.tables.remove(&table.oid).is_none() {
                     let message =
                         format!("relation \"{}\" is not part of the publication", table.name);
                     return Err(sql_error!(UNDEFINED_OBJECT, "{message}"));
@@ -177,7 +184,7 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
 }
 
 async fn add_tables(env: &Env, publication: &mut Publication, names: &[Name]) -> Result<()> {
-    let earlier = Vec::<Oid>::from_iter(publication.tables.iter().map(|it| it.0));
+    let earlier = HashSet::from_iter(publication.tables.keys().copied());
     for name in names {
         env.pace().await?;
         let found =
@@ -194,7 +201,7 @@ async fn add_tables(env: &Env, publication: &mut Publication, names: &[Name]) ->
                 format!("relation \"{table}\" is already member of publication \"{name}\"");
             return Err(sql_error!(DUPLICATE_OBJECT, "{message}"));
         } else if !publication.lists(table.oid) {
-            publication.tables.push((table.oid, env.access.new_oid().await?));
+            publication.tables.insert(table.oid, env.access.new_oid().await?);
         }
     }
     Ok(())
@@ -207,6 +214,7 @@ async fn update_audiences(env: &Env) -> Result<()> {
     let start = transaction.savepoint();
     let lock_all = async || {
         for at in 0..tables.len() {
+            env.pace().await?;
             let locked =
                 env.access.by_oid(tables[at], TableLock::ShareRowExclusive, Default::default());
             if let Err(error) = locked.await {
@@ -218,14 +226,18 @@ async fn update_audiences(env: &Env) -> Result<()> {
     };
     let patience = env.session.settings.borrow().current.timeouts;
     briefly(&env.connection, patience, lock_all).await?;
-    for table in tables {
+    for &table in &tables {
+        env.pace().await?;
         // A statement that is writing it would go on by its old definition.
         super::require_no_cursor(
             env,
             "publish",
             &*env.access.table(table, TableLock::AccessShare).await?,
         )?;
-        env.access.update_audiences(table).await?;
+    }
+    let mut left = &tables[..];
+    while !left.is_empty() {
+        left = &left[env.access.update_audiences(left).await?..];
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! `pgoutput`: which of the stream's records one consumer gets, and in which frames. It does no I/O.
 
+use std::collections::BTreeSet;
+
 use baton_catalog::Actions;
 use baton_model::HashMap;
 use baton_pgoutput::{Lsn, Message, Options, Time};
@@ -23,7 +25,7 @@ struct Known {
 }
 
 pub(crate) struct Plugin {
-    pub publications: Vec<String>,
+    pub publications: BTreeSet<String>,
     wants_messages: bool,
     pub bypasses_policies: bool,
     tables: HashMap<Oid, Known>,
@@ -31,7 +33,7 @@ pub(crate) struct Plugin {
     layouts: HashMap<Oid, (Vec<u8>, Layout)>,
     /// Those of its publications that the open transaction has dropped, and not made again before it changed a row.
     /// Each with [its count of changes](Existence::changes) at the drop.
-    dropped: Vec<(String, u64)>,
+    dropped: BTreeSet<(String, u64)>,
     /// A transaction that has had nothing for this consumer so far.
     unannounced: Option<(Position, Stamp)>,
 }
@@ -79,7 +81,7 @@ impl Plugin {
         }
         let (tables, layouts, dropped, bypasses_policies, unannounced) = Default::default();
         Ok(Self {
-            publications,
+            publications: BTreeSet::from_iter(publications),
             wants_messages,
             bypasses_policies,
             tables,
@@ -135,9 +137,9 @@ impl Plugin {
             Item::Record(_, ref record) if let Some(change) = Existence::decode(record) => {
                 let drop = (change.publication.to_owned(), change.changes);
                 if change.exists {
-                    self.dropped.retain(|it| *it != drop);
+                    self.dropped.remove(&drop);
                 } else if self.publications.contains(&drop.0) {
-                    self.dropped.push(drop);
+                    self.dropped.insert(drop);
                 }
             }
             Item::Addition { at, subject: table, before, after } => {

@@ -15,6 +15,8 @@ use crate::engine::{Service, commit};
 use crate::environment::Environment;
 
 const LONGEST_NAME: usize = 63;
+/// Each transaction reads all publications, and keeps the writers of its tables out.
+const TABLES_AT_ONCE: usize = 32;
 const WAIT_PERIOD: Duration = Duration::from_millis(100);
 /// A new slot waits for its locks in other transactions, where no search for deadlocks finds its session's.
 const PATIENCE_UNDER_LOCKS: Duration = Duration::from_secs(5);
@@ -99,15 +101,19 @@ impl Service {
         briefly(&connection, Timeouts { lock: lock_timeout, ..Timeouts::default() }, attempt).await
     }
 
-    /// Has each table's writers record what they should, one table at a time.
+    /// Has each table's writers record what they should. It holds none up while it waits for another's.
     pub(super) async fn update_audiences(
         &self,
         catalog: &Arc<Catalog>,
         lock_timeout: Option<Duration>,
     ) -> Result<()> {
-        for table in self.transact_briefly(catalog, lock_timeout, Access::outdated_tables).await? {
-            let update = async |access: &Access| access.update_audiences(table).await;
-            self.transact_briefly(catalog, lock_timeout, update).await?;
+        let outdated =
+            self.transact_briefly(catalog, lock_timeout, Access::outdated_tables).await?;
+        let mut left = &outdated[..];
+        while !left.is_empty() {
+            let some = &left[..left.len().min(TABLES_AT_ONCE)];
+            let update = async |access: &Access| access.update_audiences(some).await;
+            left = &left[self.transact_briefly(catalog, lock_timeout, update).await?..];
         }
         Ok(())
     }

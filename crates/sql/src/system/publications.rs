@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use baton_catalog::{Actions, OrSqlError, Predefined, ReplicaIdentity, Table};
+use baton_catalog::{Actions, OrSqlError, Predefined, Publication, ReplicaIdentity, Table};
 use baton_transactions::feed::Stage;
-use baton_values::{Result, Value};
+use baton_values::meter::{metered, spend};
+use baton_values::{Result, SqlError, Value};
 
 use super::Source;
 use super::table::{Output, array, class, row, set};
@@ -22,48 +23,63 @@ pub(super) fn identity_letter(table: &Table) -> &'static str {
 }
 
 impl Source<'_> {
+    /// There may be many, each with many tables. So each is metered, and others get their turn in between.
+    async fn each_publication(&self, mut show: impl FnMut(&Publication)) -> Result<()> {
+        for publication in self.env.access.publications().await? {
+            self.env.pace().await?;
+            metered(|| {
+                show(&publication);
+                Ok::<_, SqlError>(())
+            })?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn publications(&self, out: &mut Output) -> Result<()> {
-        for it in self.env.access.publications().await? {
+        self.each_publication(|it| {
             let has = |action| it.actions.contains(action);
             row!(out, oid = it.oid, pubname = &it.name, pubowner = it.owner);
             set!(out, puballtables = it.has_all_tables, pubinsert = has(Actions::INSERT));
             set!(out, pubupdate = has(Actions::UPDATE), pubdelete = has(Actions::DELETE));
             set!(out, pubtruncate = has(Actions::TRUNCATE));
-        }
-        Ok(())
+        })
+        .await
     }
 
     pub(super) async fn listed_tables(&self, out: &mut Output) -> Result<()> {
-        for publication in self.env.access.publications().await? {
-            for &(table, oid) in
-                publication.tables.iter().filter(|it| self.listing.table(it.0).is_some())
-            {
+        self.each_publication(|publication| {
+            let listed = publication.tables.iter().filter(|it| self.listing.table(*it.0).is_some());
+            for (&table, &oid) in listed {
                 row!(out, oid = oid, prpubid = publication.oid, prrelid = table);
             }
-        }
-        Ok(())
+        })
+        .await
     }
 
     pub(super) async fn published_tables(&self, out: &mut Output) -> Result<()> {
-        for publication in self.env.access.publications().await? {
-            for table in self.each_table().filter(|table| publication.covers(table)) {
+        self.each_publication(|publication| {
+            let tables = self.each_table().inspect(|_| spend(1));
+            for table in tables.filter(|table| publication.covers(table)) {
+                spend(table.columns.len());
                 row!(out, pubname = &publication.name, tablename = &table.name);
                 set!(out, schemaname = self.names.schema(table.schema));
                 set!(out, attnames = array(table.live_columns().map(|(_, it)| &it.name)));
             }
-        }
-        Ok(())
+        })
+        .await
     }
 
     pub(super) async fn comments_on_publications(&self, out: &mut Output) -> Result<()> {
-        if self.is_first {
-            for it in self.env.access.publications().await?.iter().filter(|it| it.comment.is_some())
-            {
+        if !self.is_first {
+            return Ok(());
+        }
+        self.each_publication(|it| {
+            if it.comment.is_some() {
                 row!(out, objoid = it.oid, classoid = class("pg_publication"));
                 set!(out, description = it.comment.as_ref());
             }
-        }
-        Ok(())
+        })
+        .await
     }
 }
 

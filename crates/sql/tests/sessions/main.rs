@@ -28,6 +28,7 @@ mod feed_additions;
 mod feed_definitions;
 mod feed_keys;
 mod feed_policies;
+mod feed_sizes;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;

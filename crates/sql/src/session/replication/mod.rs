@@ -68,6 +68,7 @@ impl Conversation<'_> {
     pub(super) async fn replicate(&mut self, text: &str) -> Outcome<bool> {
         let command = Command::parse(text).map_err(|bad| match bad {
             BadCommand::Syntax(_) => sql_error!(SYNTAX_ERROR, "{bad}"),
+            BadCommand::TooLong => sql_error!(PROGRAM_LIMIT_EXCEEDED, "{bad}"),
             BadCommand::Unsupported(what) => SqlError::unsupported(what),
         });
         let Some(command) = command? else { return Ok(false) };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_host::{Instant, now};
-use baton_model::HashMap;
+use baton_model::{HashMap, HashSet};
 use baton_pgoutput::{Frame, Lsn, Options, Time};
 use baton_transactions::feed::{Claim, Cursor, Position};
 use baton_values::{Oid, Result, sql_error};
@@ -63,7 +63,8 @@ async fn check(env: &Environment, plugin: &mut Plugin) -> Result<()> {
     let (all, directory) = (env.access.publications().await?, env.access.directory());
     let role = directory.role(env.access.role());
     plugin.bypasses_policies = role.is_some_and(|role| role.superuser || role.bypasses_policies);
-    let missing = plugin.publications.iter().find(|name| all.iter().all(|it| it.name != **name));
+    let existing = HashSet::from_iter(all.iter().map(|it| &it.name));
+    let missing = plugin.publications.iter().find(|name| !existing.contains(name));
     missing.map_or(Ok(()), |name| Err(no_publication(name)))
 }
 
