@@ -16,6 +16,6 @@ One moment stayed open at first. If the second mirror's disk was lost while the 
 
 That holds only for the seat's first holder, and only while it keeps running, since its disk could otherwise have been rolled back. So it repeats its first claim, and the others refuse a rival's first claim. If the third restarts in that moment too, two of three are in doubt, and `--sole-survivor` is the way on.
 
-**Test:** `lost_newcomers`, at 60 moments for each new mirror. `what_the_two_new_mirrors_have_confirmed_outlives_the_second` cuts a writer off from the first server, and catches the planted `third-mirror-needs-the-second`. No test has two rivals for the third seat. The simulated operator moves a new mirror in half of its growths.
+**Test:** `lost_newcomers`, at 60 moments for each new mirror. `what_the_two_new_mirrors_have_confirmed_outlives_the_second` cuts a writer off from the first server, and catches the planted `third-mirror-needs-the-second`. [Two rivals for the third seat](rival-for-the-third-seat-panics.md) have a test of their own. The simulated operator moves a new mirror in half of its growths.
 
 **Cost:** One more survey for each new mirror.

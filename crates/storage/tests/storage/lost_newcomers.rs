@@ -116,3 +116,53 @@ fn what_the_two_new_mirrors_have_confirmed_outlives_the_second() {
     assert!(confirmed > 0);
     assert!(!passes(0, Some("third-mirror-needs-the-second"), async move { _ = story(2).await }));
 }
+
+/// A second server sets out for the third seat `delay` after the growth has begun, while the first still runs.
+async fn two_want_the_third_seat(delay: Duration) {
+    let (first, storage, session) = Rig::with_session().await;
+    let Set(rigs) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+    let Set([.., rival]) = Set::of([rigs[0].clone(), rigs[1].clone(), Rig::new("rival")]);
+    rigs.iter().for_each(Rig::restart);
+    let (confirmed, is_over) = (Cell::new(0), Cell::new(false));
+    let writes = async {
+        while !is_over.get() {
+            session.write_blocks(vec![page(confirmed.get() + 1, 1)]).await.unwrap();
+            confirmed.update(|count| count + 1);
+            pause(2).await;
+        }
+    };
+    let rivalry = async {
+        while times_reached("storage-begins-to-grow") == 0 {
+            pause(1).await;
+        }
+        // The member reaches only the new mirrors for a while, and each rival hears late of the other.
+        let link = Machine::current().link_to(rigs[0].machine);
+        for slow in [&rigs[2], &rival] {
+            rigs[1].machine.link_to(slow.machine).set_delay(Delay::micros(0, 20_000));
+        }
+        sleep(delay).await;
+        rival.restart();
+        link.cut();
+        pause(1000).await;
+        link.heal();
+        in_sync(&storage).await;
+        is_over.set(true);
+    };
+    let grown = timeout(Duration::from_secs(30), futures::future::join(writes, rivalry)).await;
+    assert!(
+        grown.is_ok(),
+        "it never grows, with a rival at {delay:?}: {:?}",
+        states(&storage).await
+    );
+    rigs[1].machine.kill();
+    for id in 1..=confirmed.get() {
+        assert_eq!(session.read_block(BlockId(id)).await, Ok(page(id, 1)));
+    }
+}
+
+#[test]
+fn two_rivals_for_the_third_seat_lose_no_write() {
+    for seed in 0..60 {
+        baton_simhost::run(seed, two_want_the_third_seat(Duration::from_millis(seed * 9)));
+    }
+}

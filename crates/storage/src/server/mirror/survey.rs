@@ -16,6 +16,7 @@ use crate::MirrorState;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
 use crate::protocol::Report;
+use crate::seats::MAX_MIRRORS;
 use crate::server::control::Record;
 use crate::server::service::Service;
 
@@ -211,6 +212,11 @@ impl Service {
         self.check_is_next(survey)?;
         let is_vacant = |&seat: &usize| survey.iter().all(|(_, report)| report.seat != Some(seat));
         let mirrors = self.link.mirrors();
-        (0..=mirrors).find(is_vacant).filter(|_| mirrors > 0).ok_or(Obstacle::NotNext)
+        // A rival may have taken the last one meanwhile.
+        (0..=mirrors)
+            .take(MAX_MIRRORS)
+            .find(is_vacant)
+            .filter(|_| mirrors > 0)
+            .ok_or(Obstacle::NotNext)
     }
 }
