@@ -6,8 +6,9 @@
 //! It *ousts* those of another history: they stop, and their moments no longer count.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use baton_host::{planted, sleep};
 use baton_storage::{Milestone, Pedigree, Storage};
@@ -41,11 +42,28 @@ struct Announcement {
     milestone: Milestone,
     #[serde(default)]
     pedigree: Pedigree,
+    /// When the folders were made that the database has been moved away from.
+    #[serde(default)]
+    left_behind: BTreeSet<SystemTime>,
 }
 
 impl Announcement {
     async fn of(storage: &Storage) -> Result<Self> {
-        Ok(Self { pedigree: storage.pedigree().await?, milestone: storage.milestone() })
+        let pedigree = storage.pedigree().await?;
+        Ok(Self { pedigree, milestone: storage.milestone(), left_behind: BTreeSet::new() })
+    }
+
+    /// For one that is known to be of the same database as `earlier`, and no copy.
+    fn succeed(&mut self, earlier: &Self) {
+        self.left_behind.extend(earlier.pedigree.times_made().chain(earlier.left_behind.clone()));
+        self.pedigree.times_made().for_each(|made_at| _ = self.left_behind.remove(&made_at));
+    }
+
+    /// Whether these are the folders of before a move, which has lost nothing of them.
+    fn has_left_behind(&self, folders: &Pedigree) -> bool {
+        folders.times_made().next().is_some()
+            && folders.times_made().all(|made_at| self.left_behind.contains(&made_at))
+            && folders.outlasted(&self.pedigree).is_some_and(Ordering::is_le)
     }
 
     fn name(writer: &str) -> String {
@@ -81,17 +99,18 @@ fn shares_a_folder(ours: &Pedigree, theirs: &Pedigree, last: &Entry) -> bool {
 async fn require_to_go_on(
     storage: &Storage,
     store: &Store,
-    ours: &Pedigree,
+    announced: &mut Announcement,
     (writer, last): (&String, &Entry),
 ) -> Result<()> {
-    let theirs = store.get_sound_record::<Announcement>(&Announcement::name(writer)).await?;
-    let theirs = theirs.map(|it| it.pedigree).unwrap_or_default();
+    let holder = store.get_sound_record::<Announcement>(&Announcement::name(writer)).await?;
+    let (ours, theirs) =
+        (&announced.pedigree, holder.as_ref().map(|it| it.pedigree.clone()).unwrap_or_default());
     let is_same_folder = shares_a_folder(ours, &theirs, last);
     let goes_on = match &last.milestone {
         Some(milestone) => {
             let has_its_address = storage.is_still_at(milestone).await?;
             let has_passed = storage.has_passed(milestone).await?;
-            if !has_passed {
+            if !has_passed && !holder.as_ref().is_some_and(|it| it.has_left_behind(ours)) {
                 rivals::dispute(store, ours, &theirs, has_its_address).await?;
             }
             // If the nodes have gone along, the folders were moved.
@@ -101,6 +120,7 @@ async fn require_to_go_on(
         }
         None => is_same_folder,
     };
+    holder.inspect(|holder| announced.succeed(holder));
     goes_on.then_some(()).ok_or_else(|| Error::OtherCopy(store.place()))
 }
 
@@ -116,16 +136,16 @@ impl<'a> Writer<'a> {
             claimed?;
         }
         let (id, mut known) = (new_id(), store.names(WRITERS).await?);
-        let announced = Announcement::of(storage).await?;
+        let mut announced = Announcement::of(storage).await?;
         if let Some(last) = ends.newest() {
-            require_to_go_on(storage, store, &announced.pedigree, last).await?;
+            require_to_go_on(storage, store, &mut announced, last).await?;
         }
         claim::renew(store, storage.database()).await?;
         store.put_record(&Announcement::name(&id), &announced).await?;
         // A writer that has ended meanwhile has not seen this one.
         let judged = ends.newest().map(|(writer, _)| writer);
         if let Some(last) = Ends::read(store).await?.newest().filter(|it| Some(it.0) != judged) {
-            require_to_go_on(storage, store, &announced.pedigree, last).await?;
+            require_to_go_on(storage, store, &mut announced, last).await?;
         }
         known.insert(id.clone());
         let (announced, known) = (announced.into(), known.into());
@@ -176,7 +196,8 @@ impl<'a> Writer<'a> {
     /// A server that has restarted may have been moved to another folder.
     async fn follow_restarts(&self) -> Result<()> {
         if !self.announced.borrow().milestone.has_the_runs_of(&self.storage.milestone()) {
-            let announced = Announcement::of(self.storage).await?;
+            let mut announced = Announcement::of(self.storage).await?;
+            announced.succeed(&self.announced.borrow());
             self.store.put_record(&Announcement::name(&self.id), &announced).await?;
             self.announced.replace(announced);
         }

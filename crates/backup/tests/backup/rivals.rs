@@ -134,3 +134,31 @@ fn an_older_snapshot_casts_no_doubt_on_the_moments_of_the_original() {
         });
     }
 }
+
+/// The nodes run on, so the place accepts the move. Later writers must remember that too.
+#[test]
+fn a_folder_that_a_move_has_left_behind_casts_no_doubt() {
+    for is_streaming in [false, true] {
+        baton_simhost::run(1, async move {
+            let stage = start(1).await;
+            let server = stage.mirrors[0];
+            add(&stage).await.unwrap();
+            let stream = match is_streaming {
+                true => Some(Writer::archiving(server, &stage).await),
+                false => None,
+            };
+            server.kill();
+            let left_behind = snapshots(&stage);
+            server.disk().restore(copies(&stage).remove(0));
+            start_mirror(server, &[]);
+            work(&stage, 8).await;
+            stream.inspect(|it| it.machine.kill());
+            add(&stage).await.unwrap();
+            let done = now();
+            add(&stage).await.unwrap();
+            start_on(&stage, left_behind).await;
+            assert_says(add(&stage).await.unwrap_err(), "another copy");
+            judge_last(&stage, done).await;
+        });
+    }
+}

@@ -54,17 +54,18 @@ impl Pedigree {
         self.0.iter().filter_map(|folder| milestone.verdict_of(folder)).min() == Some(true)
     }
 
-    /// `Greater` if `other` seems to be a copy of these folders. None if they have no run in common.
-    pub fn seniority_over(&self, other: &Self) -> Option<Ordering> {
+    /// `Greater` if these folders went further in the last runs that they share with `other`, if they share any.
+    pub fn outlasted(&self, other: &Self) -> Option<Ordering> {
         let pairs = self.0.iter().flat_map(|ours| other.0.iter().map(move |theirs| (ours, theirs)));
         let by_runs = pairs.filter_map(|(ours, theirs)| ours.history.outlasted(&theirs.history));
-        let balance: i32 = by_runs.map(|it| it as i32).reduce(|a, b| a + b)?;
+        by_runs.map(|it| it as i32).reduce(|a, b| a + b).map(|balance| balance.cmp(&0))
+    }
+
+    /// `Greater` if `other` seems to be a copy of these folders. None if they have no run in common.
+    pub fn seniority_over(&self, other: &Self) -> Option<Ordering> {
         let by_age = self.times_made().min().zip(other.times_made().min());
-        Some(
-            balance
-                .cmp(&0)
-                .then(by_age.map_or(Ordering::Equal, |(ours, theirs)| theirs.cmp(&ours))),
-        )
+        let by_age = by_age.map_or(Ordering::Equal, |(ours, theirs)| theirs.cmp(&ours));
+        Some(self.outlasted(other)?.then(by_age))
     }
 }
 
