@@ -28,7 +28,7 @@ pub struct Writer<'a> {
     pub storage: &'a Storage,
     pub store: &'a Store,
     id: String,
-    announced: RefCell<Announcement>,
+    announced: RefCell<Notice>,
     /// The writers that came earlier, and those that it has judged.
     known: RefCell<BTreeSet<String>>,
     /// The hour of its last record, and its seat for that.
@@ -42,28 +42,40 @@ struct Announcement {
     milestone: Milestone,
     #[serde(default)]
     pedigree: Pedigree,
+}
+
+/// An announcement as it is stored. Releases up to 0.9 wrote only that, and pass over the rest.
+#[derive(Clone, Serialize, Deserialize)]
+struct Notice {
+    #[serde(flatten)]
+    of_storage: Announcement,
     /// When the folders were made that the database has been moved away from.
     #[serde(default)]
     left_behind: BTreeSet<SystemTime>,
 }
 
-impl Announcement {
+impl Notice {
     async fn of(storage: &Storage) -> Result<Self> {
         let pedigree = storage.pedigree().await?;
-        Ok(Self { pedigree, milestone: storage.milestone(), left_behind: BTreeSet::new() })
+        let of_storage = Announcement { pedigree, milestone: storage.milestone() };
+        Ok(Self { of_storage, left_behind: BTreeSet::new() })
     }
 
     /// For one that is known to be of the same database as `earlier`, and no copy.
     fn succeed(&mut self, earlier: &Self) {
-        self.left_behind.extend(earlier.pedigree.times_made().chain(earlier.left_behind.clone()));
-        self.pedigree.times_made().for_each(|made_at| _ = self.left_behind.remove(&made_at));
+        self.left_behind
+            .extend(earlier.of_storage.pedigree.times_made().chain(earlier.left_behind.clone()));
+        self.of_storage
+            .pedigree
+            .times_made()
+            .for_each(|made_at| _ = self.left_behind.remove(&made_at));
     }
 
     /// Whether these are the folders of before a move, which has lost nothing of them.
     fn has_left_behind(&self, folders: &Pedigree) -> bool {
         folders.times_made().next().is_some()
             && folders.times_made().all(|made_at| self.left_behind.contains(&made_at))
-            && folders.outlasted(&self.pedigree).is_some_and(Ordering::is_le)
+            && folders.outlasted(&self.of_storage.pedigree).is_some_and(Ordering::is_le)
     }
 
     fn name(writer: &str) -> String {
@@ -99,12 +111,14 @@ fn shares_a_folder(ours: &Pedigree, theirs: &Pedigree, last: &Entry) -> bool {
 async fn require_to_go_on(
     storage: &Storage,
     store: &Store,
-    announced: &mut Announcement,
+    announced: &mut Notice,
     (writer, last): (&String, &Entry),
 ) -> Result<()> {
-    let holder = store.get_sound_record::<Announcement>(&Announcement::name(writer)).await?;
-    let (ours, theirs) =
-        (&announced.pedigree, holder.as_ref().map(|it| it.pedigree.clone()).unwrap_or_default());
+    let holder = store.get_sound_record::<Notice>(&Notice::name(writer)).await?;
+    let (ours, theirs) = (
+        &announced.of_storage.pedigree,
+        holder.as_ref().map(|it| it.of_storage.pedigree.clone()).unwrap_or_default(),
+    );
     let is_same_folder = shares_a_folder(ours, &theirs, last);
     let goes_on = match &last.milestone {
         Some(milestone) => {
@@ -136,12 +150,12 @@ impl<'a> Writer<'a> {
             claimed?;
         }
         let (id, mut known) = (new_id(), store.names(WRITERS).await?);
-        let mut announced = Announcement::of(storage).await?;
+        let mut announced = Notice::of(storage).await?;
         if let Some(last) = ends.newest() {
             require_to_go_on(storage, store, &mut announced, last).await?;
         }
         claim::renew(store, storage.database()).await?;
-        store.put_record(&Announcement::name(&id), &announced).await?;
+        store.put_record(&Notice::name(&id), &announced).await?;
         // A writer that has ended meanwhile has not seen this one.
         let judged = ends.newest().map(|(writer, _)| writer);
         if let Some(last) = Ends::read(store).await?.newest().filter(|it| Some(it.0) != judged) {
@@ -160,8 +174,8 @@ impl<'a> Writer<'a> {
     /// Writes again what the place must hold beside the moments, if that is gone or damaged.
     pub async fn mend(&self, store: &Store) -> Result<()> {
         claim::renew(store, self.storage.database()).await?;
-        let (name, announced) = (Announcement::name(&self.id), self.announced.borrow().clone());
-        if store.get_sound_record::<Announcement>(&name).await?.is_none() {
+        let (name, announced) = (Notice::name(&self.id), self.announced.borrow().clone());
+        if store.get_sound_record::<Notice>(&name).await?.is_none() {
             store.put_record(&name, &announced).await?;
             self.hour.set(None);
         }
@@ -181,7 +195,7 @@ impl<'a> Writer<'a> {
         }
         let newcomers = &writers - &known.borrow();
         for other in newcomers {
-            if let Some(milestone) = store.get_record(&Announcement::name(&other)).await?
+            if let Some(milestone) = store.get_record(&Notice::name(&other)).await?
                 && !storage.has_passed(&milestone).await?
                 && !planted!("archive-ousts-nobody")
             {
@@ -195,10 +209,11 @@ impl<'a> Writer<'a> {
 
     /// A server that has restarted may have been moved to another folder.
     async fn follow_restarts(&self) -> Result<()> {
-        if !self.announced.borrow().milestone.has_the_runs_of(&self.storage.milestone()) {
-            let mut announced = Announcement::of(self.storage).await?;
+        if !self.announced.borrow().of_storage.milestone.has_the_runs_of(&self.storage.milestone())
+        {
+            let mut announced = Notice::of(self.storage).await?;
             announced.succeed(&self.announced.borrow());
-            self.store.put_record(&Announcement::name(&self.id), &announced).await?;
+            self.store.put_record(&Notice::name(&self.id), &announced).await?;
             self.announced.replace(announced);
         }
         Ok(())
