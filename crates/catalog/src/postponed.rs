@@ -16,7 +16,7 @@ use baton_values::{Oid, Result, sql_error};
 use crate::store::{self, Store};
 use crate::{
     Access, AclItem, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum,
-    Membership, OrSqlError, Privileges, Role, Schema, ScramVerifier,
+    Membership, OrSqlError, Privileges, Schema, ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
@@ -97,7 +97,7 @@ pub enum RoleChange {
         options: Privileges,
         revoke: bool,
     },
-    /// No terms revoke it.
+    /// No terms revoke it. Otherwise see [`regranted`].
     Membership {
         member: Oid,
         group: Oid,
@@ -107,6 +107,18 @@ pub enum RoleChange {
         /// The role that makes the change.
         admin: Oid,
     },
+}
+
+/// What becomes of the terms that are `held` by now, by a statement that had worked out the `wanted` ones.
+/// It changes only what it named, so that what others have committed since then stays.
+fn regranted(held: Option<Membership>, wanted: Membership, was_member: bool) -> Option<Membership> {
+    let revokes_option = was_member && !wanted.is_admin;
+    match held {
+        None => (!was_member).then_some(wanted),
+        Some(held) if revokes_option => Some(Membership { is_admin: false, ..held }),
+        Some(held) if wanted.is_admin && !held.is_admin => Some(wanted),
+        held => held,
+    }
 }
 
 impl RoleChange {
@@ -128,11 +140,13 @@ impl RoleChange {
             // One that would close a cycle fails later, in `require_valid_memberships`.
             &Self::Membership { member, group, terms, was_member, .. } => {
                 if terms.is_none() || directory.has(group) && !directory.is_member(group, member) {
-                    let is_it = |it: &&mut Role| {
-                        it.oid == member && (!was_member || it.member_of.contains(&group))
-                    };
-                    let found = directory.roles.iter_mut().filter(is_it);
-                    found.for_each(|role| role.set_membership(group, terms));
+                    for role in directory.roles.iter_mut().filter(|it| it.oid == member) {
+                        let held = role.membership(group);
+                        let terms = terms.and_then(|it| regranted(held, it, was_member));
+                        if terms != held {
+                            role.set_membership(group, terms);
+                        }
+                    }
                 }
             }
             Self::Settings(..) | Self::DefaultPrivileges { .. } => {}

@@ -1,5 +1,7 @@
 //! Rights that are passed on or held in part, where a script can't compare them: across sessions, nodes and levels.
 
+mod open_grants;
+
 use futures::future::join;
 
 use crate::across_nodes::with_two;
