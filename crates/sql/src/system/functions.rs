@@ -283,7 +283,11 @@ impl Source<'_> {
             "shobj_description" if args[1].as_str() == "pg_database" => {
                 names.directory.find_database(oid()).and_then(|it| it.comment.clone()).into()
             }
-            "pg_relation_is_publishable" => false.into(),
+            "pg_relation_is_publishable" => match listing.relation(oid()) {
+                Some(Relation::Table(table)) => (!table.is_temporary()).into(),
+                Some(_) => false.into(),
+                None => listing.index(oid()).map(|_| false).into(),
+            },
             "pg_encoding_to_char" => if args[0].as_int() == UTF8 { "UTF8" } else { "" }.into(),
             "pg_char_to_encoding" if text().replace('-', "").eq_ignore_ascii_case("utf8") => {
                 UTF8.into()

@@ -180,6 +180,7 @@ scripts!(
     partitions_inherit,
     partitions_together,
     privileges,
+    publishable,
     query_evaluation,
     query_expressions,
     query_first_pages,
