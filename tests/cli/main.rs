@@ -18,6 +18,7 @@ mod memory;
 mod monitoring;
 mod moves;
 mod nodes;
+mod revised;
 mod rolling;
 mod secrets;
 mod security;

@@ -1,9 +1,10 @@
 //! Conversions between types, and the inference of the types of parameters and literals.
 
 use baton_catalog::Declared;
+use baton_model::Level;
 use baton_values::{
     Cast, CastContext, NO_TYPMOD, Oid, Result, SqlError, Type, Typmod, Value, common_type,
-    format_type, sql_error,
+    format_type, revised, sql_error,
 };
 
 use super::domains::common_domain;
@@ -170,10 +171,10 @@ impl Binder<'_, '_> {
     /// Converts a value to a domain that its neighbours have, and that its own text doesn't name.
     pub(super) fn lend_domain(&mut self, expr: Expr, to: Declared) -> Result<Expr> {
         // Stored text records a literal with its base type, so it must be fitted by then.
-        let start = self.start_of_literal(&expr);
+        let start = self.open_literal(&expr).map(|(_, bytes)| bytes.start);
         let expr = match expr.ty {
             Type::Unknown => self.fitted_literal(expr, to, CastContext::Implicit)?,
-            _ => expr,
+            _ => self.reread_intervals(expr, to)?,
         };
         let value = self.assign(expr, to, "?")?;
         start.into_iter().for_each(|start| self.keep_domain_of_literal(start, to));
@@ -209,15 +210,19 @@ impl Binder<'_, '_> {
         let ty = common_type(construct, &exprs.iter().map(|expr| expr.ty).collect::<Vec<_>>())?;
         self.note_unified(ty, exprs.len());
         // A domain counts as its base type here, but the array of a domain is a type of its own.
-        let first = exprs.iter().find(|it| it.ty != Type::Unknown).map(|it| it.declared());
         let directory = self.env.access().directory();
-        let array = first.filter(|it| it.ty == ty).and_then(|it| it.array_of_domain(&directory));
+        let array_of = |branch: Option<&&mut Expr>| {
+            branch.filter(|it| it.ty == ty)?.declared().array_of_domain(&directory)
+        };
+        let leading = exprs.iter().find(|it| it.ty == ty && self.open_literal(it).is_none());
+        let before = || Result::<_>::Ok(array_of(exprs.iter().find(|it| it.ty != Type::Unknown)));
+        let array = revised(self.env, Level::FOURTH, array_of(leading), before)?;
         for expr in &mut exprs {
             **expr = match array {
                 Some(array) if expr.declared().array_of_domain(&directory) != Some(array) => {
                     let is_empty = |it: &Value| it.is_null() || *it == Value::from("{}");
                     if array.typmod != NO_TYPMOD && !expr.as_constant().is_some_and(is_empty) {
-                        self.env.note_revised(baton_model::Level::THIRD);
+                        self.env.note_revised(Level::THIRD);
                     }
                     self.lend_domain(expr.take(), array)?
                 }

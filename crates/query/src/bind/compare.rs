@@ -1,8 +1,10 @@
 //! Operators, and the comparisons that are built from them: rows, IN, ANY, ALL, BETWEEN and LIKE.
 
+use baton_model::Level;
 use baton_syntax::ast;
 use baton_values::{
-    Cast, CastContext, Comparison, Function, Result, SqlError, Type, common_type, sql_error,
+    Cast, CastContext, Comparison, Function, Result, SqlError, Type, common_type, revised,
+    sql_error,
 };
 
 use super::coerce::types_of;
@@ -192,7 +194,13 @@ impl Binder<'_, '_> {
 
     pub(super) fn null_if(&mut self, args: Vec<Expr>, written: ast::Span) -> Result<Expr> {
         let function = self.find_operator("=", &args)?;
-        // The result has the type that the operator takes. PostgreSQL has one for each pair of these.
+        // The result has the type that the operator takes, which may be the array of a domain.
+        let (typed, directory) =
+            (args.iter().find(|it| it.ty != Type::Unknown), self.env.access().directory());
+        let array = typed.and_then(|it| it.declared().array_of_domain(&directory));
+        let array = array.filter(|it| it.ty == function.arg_types[0]);
+        let array = revised(self.env, Level::FOURTH, array, || Result::<_>::Ok(None))?;
+        // PostgreSQL has an operator for each pair of these.
         let is_time =
             |arg: &Expr| matches!(arg.ty, Type::Date | Type::Timestamp | Type::Timestamptz);
         let args = match args.iter().all(is_time)
@@ -209,7 +217,8 @@ impl Binder<'_, '_> {
             let (ty, typmod) = (value.ty, value.typmod);
             let args = binder.coerce_each(args, &function.arg_types)?;
             let branches = vec![apply_operator(function, args), Expr::null(ty), value];
-            Ok(Expr::apply(Op::Case, branches, ty).with_typmod(typmod))
+            Ok(Expr::apply(Op::Case, branches, ty)
+                .declared_as(array.unwrap_or((ty, typmod).into())))
         })
     }
 

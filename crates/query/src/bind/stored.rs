@@ -33,8 +33,8 @@ use crate::speller::notes::{Notes, Owner, StarColumn};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
-    /// The quoted literals that are still to get their types, each with its place in the text. They
-    /// are told apart by address, since an expression has no room for a place.
+    /// The quoted literals that are still to get their types or domains, each with its place in the text.
+    /// They are told apart by address, since an expression has no room for a place.
     literals: BTreeMap<*const u8, (Text, Range<usize>)>,
     /// See [`crate::QueryResults::expanded_records`].
     pub expanded_records: Vec<Shape>,

@@ -152,7 +152,7 @@ pub(crate) async fn take_step(
     } else {
         let is_done = !has_generated || draft.mend_generated(has_room, pauses).await?;
         for at in checks {
-            draft.test_check(at, pauses).await?;
+            draft.test_check(at, false, pauses).await?;
         }
         (!is_done).then_some(Due { step: UpgradeStep::Retry, predates_0_5: false, ..due })
     };

@@ -1,5 +1,7 @@
 //! What an earlier release stored by other rules, amid a roll and once the level is raised.
 
+mod revised_branches;
+
 use std::time::Duration;
 
 use baton_model::{Level, Levels};

@@ -166,6 +166,7 @@ scripts!(
     cursors_and_indexes,
     declared_types,
     domains,
+    domains_in_branches,
     enums_and_schemas,
     event_triggers,
     extensions,

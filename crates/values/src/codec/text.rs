@@ -121,7 +121,7 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         },
         Uuid => Value::Uuid(bytes::parse_uuid(text).ok_or_else(invalid)?),
         Date | Time | Timestamp | Timestamptz => time::parse::parse(cx, ty, text)?,
-        Interval => self::Interval::parse(text, NO_TYPMOD)?.into(),
+        Interval => self::Interval::read(cx, text, NO_TYPMOD)?.into(),
         Bit | Varbit => Bits::parse(text)?.into(),
         Inet | Cidr => self::Inet::parse(ty, text)?.into(),
         Json => json::parse::check(text).map(|()| text.into())?,
@@ -150,7 +150,7 @@ pub fn parse_literal(
     context: CastContext,
 ) -> Result<Value> {
     match ty {
-        Type::Interval => Ok(Interval::parse(text, typmod)?.into()),
+        Type::Interval => Ok(Interval::read(cx, text, typmod)?.into()),
         Type::Array(_) => {
             spend_bytes(text.len());
             composite::parse_array(ty, text, |ty, item| {

@@ -1,9 +1,11 @@
 //! Reads intervals: `1 year 2 days 03:04:05 ago`, SQL's `1-2 3 4:05`, and ISO 8601's `P1Y2DT3H`.
 
+use baton_model::Level;
+
 use super::interval::last_field;
 use super::tokens::{Fault, parse_clock};
 use super::{DAY, HOUR, Interval, MINUTE, RANGES, SECOND, Unit};
-use crate::{Result, Typmod, split_while, sql_error};
+use crate::{Context, Result, Typmod, split_while, sql_error};
 
 #[derive(Default)]
 struct Total {
@@ -291,6 +293,27 @@ fn runs_on(word: &str, after: &str, follows_a_number: bool) -> bool {
 }
 
 impl Interval {
+    /// Whether releases before 0.9 may have split this text into other words, as they did `1.5-2 hours`.
+    pub fn was_split_otherwise(text: &str) -> bool {
+        let is_plain = |number: &str| {
+            let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
+            let marks = unsigned.replace(is_digit, "");
+            ["", ".", "-", ":", "::", ":.", "::."].contains(&&*marks)
+                && unsigned.split(['.', '-', ':']).all(|digits| !digits.is_empty())
+        };
+        let mut numbers = text.split(|c: char| !is_digit(c) && !"+-.:".contains(c));
+        !text.starts_with('P') && !numbers.all(|it| it.is_empty() || is_plain(it))
+    }
+
+    /// [`Interval::parse`], while stored values may still be those of an earlier release.
+    pub(crate) fn read(cx: &dyn Context, text: &str, typmod: Typmod) -> Result<Interval> {
+        let interval = Interval::parse(text, typmod)?;
+        if cx.checked_level() < Level::THIRD && Interval::was_split_otherwise(text) {
+            cx.note_revised(Level::THIRD);
+        }
+        Ok(interval)
+    }
+
     /// The modifier says what a number without a unit means, as in `INTERVAL '3' DAY`.
     pub fn parse(text: &str, typmod: Typmod) -> Result<Interval> {
         let mut total = Total::default();

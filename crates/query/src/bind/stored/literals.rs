@@ -1,8 +1,14 @@
 //! Records how quoted literals were read, so that a replay gives them the same types and values.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use baton_catalog::{Declared, Meaning};
+use baton_model::Level;
 use baton_syntax::ast::Span;
-use baton_values::{Cast, CastContext, Result, Text, Type, Value};
+use baton_values::{
+    Cast, CastContext, NO_TYPMOD, Result, Text, Type, Value, apply_typmod, revised,
+};
 
 use crate::bind::Binder;
 use crate::plan::Expr;
@@ -14,10 +20,16 @@ impl Binder<'_, '_> {
             return Expr::constant(text.clone(), Type::Unknown);
         };
         let bytes = written.bytes();
-        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
+        if let Some(Meaning::Constant { readings, is_cast }) = stored.recorded(bytes.start)
             && let [(ty, value)] = &readings[..]
         {
-            return Expr::constant(value.clone(), *ty);
+            let constant = Expr::constant(value.clone(), *ty);
+            if let (Value::Array(items), Some(Type::Interval), false) =
+                (value, ty.element(), is_cast)
+            {
+                stored.literals.insert(Arc::as_ptr(items).cast(), (text.clone(), bytes));
+            }
+            return constant;
         }
         stored.notes.iter_mut().for_each(|notes| _ = notes.readings.remove(&bytes.start));
         // A short text would be kept inline, where it has no lasting address.
@@ -71,10 +83,28 @@ impl Binder<'_, '_> {
         Ok(value)
     }
 
-    /// Where the stored text has this quoted literal, if that is still to get its type.
-    pub(in crate::bind) fn start_of_literal(&self, literal: &Expr) -> Option<usize> {
-        let Value::Text(text) = literal.as_constant()? else { return None };
-        Some(self.stored.as_ref()?.literals.get(&text.as_ptr())?.1.start)
+    /// A quoted literal's text and its place in the stored text, if it may still be given a domain.
+    pub(in crate::bind) fn open_literal(&self, literal: &Expr) -> Option<&(Text, Range<usize>)> {
+        let address = match literal.as_constant()? {
+            Value::Text(text) => text.as_ptr(),
+            Value::Array(items) => Arc::as_ptr(items).cast(),
+            _ => return None,
+        };
+        self.stored.as_ref()?.literals.get(&address)
+    }
+
+    /// An earlier release may have read a literal of intervals without the domain that it is now lent, and so
+    /// recorded `{30}` as seconds. Fitting that to days would give zero, so its text is read again.
+    pub(in crate::bind) fn reread_intervals(&mut self, expr: Expr, to: Declared) -> Result<Expr> {
+        let literal = self.open_literal(&expr).filter(|_| to.typmod != NO_TYPMOD).cloned();
+        let (Some((text, bytes)), Some(recorded)) = (literal, expr.as_constant()) else {
+            return Ok(expr);
+        };
+        let fitted = || apply_typmod(recorded.clone(), to.ty, to.typmod, CastContext::Assignment);
+        let now = to.read(self.env, &text).or_else(|_| fitted())?;
+        let value = revised(self.env, Level::FOURTH, now, fitted)?;
+        self.notes().into_iter().for_each(|notes| notes.read(bytes.clone(), to.ty, value.clone()));
+        Ok(Expr::constant(value, to.ty).with_typmod(to.typmod))
     }
 
     /// The literal has been read as a domain, which no mark can say. With its reading recorded twice, it

@@ -10,13 +10,19 @@ use crate::ddl::types::domain;
 use crate::ddl::{Draft, Env};
 
 impl Draft<'_> {
-    /// The rows that fail it stay, since only their owner can mend them.
-    pub(super) async fn test_check(&mut self, at: usize, pauses: &mut Pauses) -> Result<()> {
+    /// The rows that fail it stay, since only their owner can mend them. A routine is volatile by default,
+    /// so that doesn't count if the check `is_pure`.
+    pub(super) async fn test_check(
+        &mut self,
+        at: usize,
+        is_pure: bool,
+        pauses: &mut Pauses,
+    ) -> Result<()> {
         let test = async |draft: &mut Self| {
             let check = &draft.table.checks[at..=at];
             // It may have effects, and has never said anything about old rows.
             match draft.bind(&check[0].expression, Purpose::Check, None).await?.volatility() {
-                Volatility::Volatile => Ok(()),
+                Volatility::Volatile if !is_pure => Ok(()),
                 _ => draft.verify_rows(check).await,
             }
         };
@@ -66,7 +72,12 @@ async fn relatives(env: &Env, table: &Table, check: Oid) -> Result<Vec<(Oid, Oid
 }
 
 /// Like [`Draft::test_check`], for a domain's check. One that can't be tested, as within an array, is not valid either.
-pub(super) async fn test_domain_check(env: &Env, oid: Oid, check: Oid) -> Result<()> {
+pub(super) async fn test_domain_check(
+    env: &Env,
+    oid: Oid,
+    check: Oid,
+    is_pure: bool,
+) -> Result<()> {
     let find = || {
         let domain = env.access.directory().domain(oid)?.clone();
         domain.checks.iter().position(|it| it.oid == check).map(|at| (domain, at))
@@ -79,7 +90,7 @@ pub(super) async fn test_domain_check(env: &Env, oid: Oid, check: Oid) -> Result
             .await?
             .volatility()
         {
-            Volatility::Volatile => Ok(()),
+            Volatility::Volatile if !is_pure => Ok(()),
             // Writers are held to the check as it is now, and so may go on.
             _ => domain::verify_under(env, &domain, Some(check), TableLock::AccessShare).await,
         }

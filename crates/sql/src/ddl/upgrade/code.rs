@@ -17,7 +17,7 @@ use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, sql_error};
 
 use super::reach::{Code, Owner};
-use super::revisions::Revision;
+use super::revisions::{Revision, checked_with};
 use super::{begin, padding, pauses};
 use crate::ddl::{Draft, Env};
 
@@ -27,7 +27,8 @@ pub(crate) type Suspect = (Oid, Part);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Part {
     Index(Oid),
-    Check(Oid),
+    /// With whether its routines are known to compute from their arguments alone.
+    Check(Oid, bool),
     GeneratedColumns,
     /// A unique index that reads one of those.
     GeneratedKey(Oid),
@@ -57,6 +58,7 @@ pub(crate) async fn suspects(
     listing: Listing,
 ) -> Result<Vec<Suspect>> {
     let Some(first) = revisions.first() else { return Ok(Vec::new()) };
+    let revisions = if listing == Listing::All { checked_with(revisions) } else { revisions };
     let (listed, mut found) = (env.access.list(Sight::Latest).await?, Vec::new());
     let code = std::cell::LazyCell::new(|| Code::new(env, &listed, revisions));
     let is_listed = |index: &&Index| match listing {
@@ -99,9 +101,9 @@ pub(crate) async fn suspects(
             continue;
         }
         for check in table.checks.iter().filter(|it| it.validated) {
-            if code.reach(env, owner, [&check.expression]).await?.may_have_changed {
-                found.push((table.oid, Part::Check(check.oid)));
-            }
+            let reach = code.reach(env, owner, [&check.expression]).await?;
+            let part = Part::Check(check.oid, !reach.may_vary);
+            found.extend(reach.may_have_changed.then_some((table.oid, part)));
         }
         if first.level == Level::SECOND && padding::may_be_lost(table) {
             found.push((table.oid, Part::Padding));
@@ -110,7 +112,8 @@ pub(crate) async fn suspects(
     for domain in env.access.directory().domains.iter().filter(|_| listing == Listing::All) {
         for check in domain.checks.iter().filter(|it| it.validated) {
             let reach = code.reach(env, Owner::Domain(domain.base), [&check.expression]).await?;
-            found.extend(reach.may_have_changed.then_some((domain.oid, Part::Check(check.oid))));
+            let part = Part::Check(check.oid, !reach.may_vary);
+            found.extend(reach.may_have_changed.then_some((domain.oid, part)));
         }
     }
     Ok(found)
@@ -200,8 +203,8 @@ async fn check_part(env: &Env, (table, part): Suspect) -> Result<()> {
     env.transaction().wait_for_users(env.access.lock_of(table), TableLock::Share).await.or_sql()?;
     env.start_statement().await?;
     begin(env);
-    if let (Part::Check(check), Some(_)) = (part, env.access.directory().domain(table)) {
-        return super::checks::test_domain_check(env, table, check).await;
+    if let (Part::Check(check, is_pure), Some(_)) = (part, env.access.directory().domain(table)) {
+        return super::checks::test_domain_check(env, table, check, is_pure).await;
     }
     let Some(table) = lock(env, table).await? else { return Ok(()) };
     env.adopt_defaults_of(table.owner)?;
@@ -215,8 +218,10 @@ async fn check_part(env: &Env, (table, part): Suspect) -> Result<()> {
             Err(error) if error.is_trouble_of_cluster() => Err(error),
             _ => draft.check_index(at, true, &mut pauses()).await,
         }
-    } else if let Some(at) = table.checks.iter().position(|it| part == Part::Check(it.oid)) {
-        draft.test_check(at, &mut pauses()).await
+    } else if let Part::Check(check, is_pure) = part
+        && let Some(at) = table.checks.iter().position(|it| it.oid == check)
+    {
+        draft.test_check(at, is_pure, &mut pauses()).await
     } else if part == Part::Padding {
         draft.mend_padding(&mut pauses()).await
     } else if part != Part::GeneratedColumns || draft.mend_generated(true, &mut pauses()).await? {

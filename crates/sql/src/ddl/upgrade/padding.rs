@@ -62,7 +62,7 @@ impl Draft<'_> {
         self.table = new;
         for (at, check) in old.checks.iter().enumerate() {
             if check.validated && *check != self.table.checks[at] {
-                self.test_check(at, pauses).await?;
+                self.test_check(at, false, pauses).await?;
             }
         }
         for (at, index) in old.indexes.iter().enumerate() {

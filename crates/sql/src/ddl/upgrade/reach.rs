@@ -2,15 +2,29 @@
 //!
 //! A body's names are looked up only when it runs, so this goes by its words, and errs towards suspicion.
 
+use std::sync::LazyLock;
+
 use baton_catalog::{Declared, Language, Listed, Relation, StoredSql, Table};
 use baton_model::{HashMap, HashSet};
-use baton_values::{Oid, Result};
+use baton_values::{BuiltIn, FunctionKind, Oid, Result, Volatility};
 
 use super::revisions::{Revision, words};
 use crate::ddl::Env;
+use crate::environment::Environment;
 
 const VARYING_WORDS: &str =
-    "execute now clock_timestamp localtimestamp random gen_random_uuid nextval";
+    "execute notify now clock_timestamp localtimestamp random gen_random_uuid nextval";
+
+/// Whether it calls a built-in function that is volatile.
+fn has_volatile_call(text: &str) -> bool {
+    static NAMES: LazyLock<HashSet<&str>> = LazyLock::new(|| {
+        let scalars = BuiltIn::functions(FunctionKind::Scalar).into_iter();
+        let all = scalars.map(|it| (it.name, it.volatility));
+        let all = all.chain(Environment::all_functions().map(|it| (it.name, it.volatility)));
+        all.filter(|it| it.1 == Volatility::Volatile).map(|it| it.0).collect()
+    });
+    baton_syntax::may_call(text, |name| NAMES.contains(name))
+}
 
 /// One database's routines, and whatever their bodies may name.
 pub(super) struct Code {
@@ -29,7 +43,7 @@ pub(super) struct Code {
 pub(super) struct Reach {
     /// False if it is known to give what it gave before the revisions.
     pub may_have_changed: bool,
-    /// It may read rows, clocks or settings, though it is called immutable.
+    /// It may read rows, clocks or settings, or have effects, whatever it is declared as.
     pub may_vary: bool,
 }
 
@@ -88,6 +102,7 @@ impl Code {
             reach.may_have_changed |= self.revisions.iter().any(|it| {
                 (it.is_in_text)(&sql.text) || (it.is_in_expression)(&sql.text, &types, &directory)
             });
+            reach.may_vary |= has_volatile_call(&sql.text);
             left.extend(self.is_called_by(sql).then_some(objects).into_iter().flatten());
         }
         while let Some(oid) = left.pop() {
@@ -102,8 +117,9 @@ impl Code {
             let words = HashSet::from_iter(texts.clone().flat_map(words));
             let types = routine.parameters.iter().map(|it| it.ty).chain([routine.result]);
             let has_any = |some: &str| some.split(' ').any(|word| words.contains(word));
-            reach.may_vary |=
-                has_any(VARYING_WORDS) || words.iter().any(|it| it.starts_with("current_"));
+            reach.may_vary |= has_any(VARYING_WORDS)
+                || words.iter().any(|it| it.starts_with("current_"))
+                || texts.clone().any(has_volatile_call);
             reach.may_have_changed |= self.revisions.iter().any(|revision| {
                 let is_met =
                     |it: Declared| it.object().is_some() || (revision.is_in_signature)(it.ty);

@@ -18,36 +18,48 @@ pub(crate) struct Revision {
     pub(super) words: &'static str,
     /// Whether one that takes or returns this built-in type may.
     pub(super) is_in_signature: fn(Type) -> bool,
+    /// Whether its checks also cover the revision before it, whose own have passed over some definitions.
+    repeats_checks: bool,
 }
 
-static ALL: [Revision; 2] = [
+static ALL: [Revision; 3] = [
     // Release 0.7 lost declared types in routines, took floats from the C library, and read odd text otherwise.
     Revision {
         level: Level::SECOND,
         is_in_text: |text| {
             baton_syntax::may_call(text, baton_values::is_transcendental)
+                || has_word(text, "to_date to_number to_timestamp")
                 || literals(text).any(is_odd_interval)
         },
         is_in_expression: |text, types, _| may_read_interval(text, types),
-        words: "execute from interval pg_typeof record to_date to_number to_timestamp",
-        is_in_signature: |ty| is_polymorphic(ty) || ty.element().unwrap_or(ty) == Type::Interval,
+        words: "execute from interval pg_typeof record",
+        is_in_signature: is_polymorphic_or_interval,
+        repeats_checks: false,
     },
-    // Release 0.8 let `to_number` drop digits, and passed over a domain's modifier within arrays and rows.
-    // Its own check overlooked some of the intervals above.
+    // Release 0.8 let `to_number` drop digits, passed over a domain's modifier within arrays and rows, and split
+    // odd intervals otherwise. Its own check overlooked some of the intervals above.
     Revision {
         level: Level::THIRD,
-        is_in_text: |text| literals(text).any(is_odd_interval),
+        is_in_text: |text| has_word(text, "to_number") || literals(text).any(is_odd_interval),
         is_in_expression: |text, types, directory| {
-            let makes_array = text.contains('[') || words(text).any(|it| it == "array");
-            may_read_interval(text, types)
-                || types.iter().any(|it| {
-                    it.ty.element().unwrap_or(it.ty).relation().is_some()
-                        || it.element(directory).is_some_and(|item| item.domain.is_some())
-                        || it.domain.is_some() && makes_array
-                })
+            may_read_interval(text, types) || may_nest_domain(text, types, directory)
         },
-        words: "execute to_number",
+        words: "execute interval",
+        is_in_signature: is_polymorphic_or_interval,
+        repeats_checks: false,
+    },
+    // Release 0.9 lost the array of a domain in `NULLIF` and behind a branch of another type, and fitted the
+    // intervals that 0.8 had recorded in a branch. Its checks overlooked intervals, and `to_number` in a `CHECK`.
+    Revision {
+        level: Level::FOURTH,
+        is_in_text: |_| false,
+        is_in_expression: |text, types, directory| {
+            has_word(text, "case coalesce greatest least nullif")
+                && may_nest_domain(text, types, directory)
+        },
+        words: "execute",
         is_in_signature: is_polymorphic,
+        repeats_checks: true,
     },
 ];
 
@@ -55,6 +67,20 @@ static ALL: [Revision; 2] = [
 pub(crate) fn between(after: Level, last: Level) -> &'static [Revision] {
     let end = ALL.partition_point(|it| it.level <= last);
     &ALL[ALL.partition_point(|it| it.level <= after).min(end)..end]
+}
+
+/// All that the checks of these revisions cover.
+pub(super) fn checked_with(revisions: &'static [Revision]) -> &'static [Revision] {
+    match (revisions.first(), revisions.last()) {
+        (Some(first), Some(last)) if first.repeats_checks => {
+            between(Level(first.level.0 - 2), last.level)
+        }
+        _ => revisions,
+    }
+}
+
+fn has_word(text: &str, any: &str) -> bool {
+    words(text).any(|word| any.split(' ').any(|it| it == word))
 }
 
 /// An array's type is named like its element's, after an underscore.
@@ -71,13 +97,27 @@ fn is_polymorphic(ty: Type) -> bool {
     ty.category() == Category::Pseudo
 }
 
+fn is_polymorphic_or_interval(ty: Type) -> bool {
+    is_polymorphic(ty) || ty.element().unwrap_or(ty) == Type::Interval
+}
+
+/// It may have a domain within an array or a row.
+fn may_nest_domain(text: &str, types: &[Declared], directory: &Directory) -> bool {
+    let makes_array = text.contains('[') || has_word(text, "array");
+    types.iter().any(|it| {
+        it.ty.element().unwrap_or(it.ty).relation().is_some()
+            || it.element(directory).is_some_and(|item| item.domain.is_some())
+            || it.domain.is_some() && makes_array
+    })
+}
+
 /// Such as `:30`, which release 0.7 took for minutes, or `day1` and `-:30`, which it did not refuse.
 fn is_odd_interval(literal: &str) -> bool {
     const UNITS: &str = "sec min hour hr day week mon year yr decade cent mil mic";
     let is_stray = |(at, _)| !literal[..at].ends_with(|c: char| c.is_ascii_digit());
     let has_stray_colon = literal.match_indices(':').any(is_stray);
     if Interval::parse(literal, -1).is_ok() {
-        return has_stray_colon;
+        return Interval::was_split_otherwise(literal);
     }
     let lower = literal.to_ascii_lowercase();
     let mut names = lower.split(|c: char| !c.is_ascii_alphabetic()).filter(|it| !it.is_empty());
@@ -91,7 +131,7 @@ fn is_odd_interval(literal: &str) -> bool {
 /// It may cast stored text to an interval, or have a literal array of intervals with fields.
 fn may_read_interval(text: &str, types: &[Declared]) -> bool {
     let is_text = |it: &Declared| it.ty.element().unwrap_or(it.ty).category() == Category::String;
-    words(text).any(|it| it == "interval") && (text.contains('[') || types.iter().any(is_text))
+    has_word(text, "interval") && (text.contains('[') || types.iter().any(is_text))
 }
 
 #[cfg(test)]
@@ -100,7 +140,7 @@ mod tests {
 
     #[test]
     fn only_odd_intervals_are_suspected() {
-        assert!([":30", "day1", "-:30"].into_iter().all(is_odd_interval));
+        assert!([":30", "day1", "-:30", "1.5-2 hours", "2- 6"].into_iter().all(is_odd_interval));
         let usual = ["1 day", "0:45", "2030-01-01", "^[0-9]+:", "paid", "plan1", "12"];
         assert_eq!(usual.into_iter().find(|it| is_odd_interval(it)), None);
     }
