@@ -97,6 +97,7 @@ impl Access {
         mut relation: Relation,
         keeps_audiences: bool,
     ) -> Result<()> {
+        self.require_released_types(relation.row_columns().into_iter().flatten().map(|it| it.ty))?;
         let store = self.begin_change(relation.oid).await?;
         store.stamp_relation(relation.oid).await?;
         let key = store::relation_key(relation.oid);

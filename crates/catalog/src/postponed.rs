@@ -203,6 +203,7 @@ impl Access {
 
     /// Likewise for a domain.
     pub async fn set_domain(&self, oid: Oid, new: Option<Domain>) -> Result<()> {
+        self.require_released_types(new.iter().map(|it| it.base.ty))?;
         self.postpone(Postponed { domains: [(oid, new)].into(), ..Postponed::default() }).await
     }
 

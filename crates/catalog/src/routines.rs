@@ -139,6 +139,8 @@ impl Access {
 
     /// Stores a new or changed routine. The transaction holds its name, and also the `old` one's.
     pub async fn save_routine(&self, old: Option<&Routine>, mut routine: Routine) -> Result<()> {
+        let types = routine.parameters.iter().map(|it| it.ty).chain([routine.result]);
+        self.require_released_types(types.map(|it| it.ty))?;
         if self.is_only_built_in(&routine.name) {
             self.note_overloaded(&routine.name).await?;
         }

@@ -113,6 +113,14 @@ impl BuiltIn {
     pub fn operators() -> Vec<Self> {
         REGISTRY.operators.list().collect()
     }
+
+    /// Every function and operator that can be called, also the extensions' and those that no catalog lists.
+    pub fn all() -> Vec<Self> {
+        let extensions = crate::EXTENSIONS.iter().map(|it| &it.registry.scalars);
+        let scalars = [&REGISTRY.scalars, &REGISTRY.operators].into_iter().chain(extensions);
+        let others = REGISTRY.sets.callable().chain(REGISTRY.aggregates.callable());
+        scalars.flat_map(|table| table.callable()).chain(others).collect()
+    }
 }
 
 /// The function behind `SET array[index] = item`, which takes those three.

@@ -25,6 +25,7 @@ impl Binder<'_, '_> {
         let direct = args.len();
         args.extend(self.exprs(call.within_group.iter().map(|item| &item.expr))?);
         let function = Aggregate::resolve(&call.name.name, &types_of(&args))?;
+        self.require_released(function.name, function.signature().params)?;
         if function.is_ordered_set() || !call.within_group.is_empty() {
             let is_plain = !call.distinct && call.order.is_empty() && call.within_group.len() == 1;
             if !function.is_ordered_set() || !is_plain {

@@ -285,6 +285,7 @@ impl Binder<'_, '_> {
             let signatures = functions.iter().map(|function| function.signature());
             match resolve_overload(name, &types, &signatures.collect::<Vec<_>>()) {
                 Ok(chosen) => {
+                    self.require_released(name, functions[chosen.index].params)?;
                     let args = self.coerce_each(args, &chosen.arg_types)?;
                     let op = Op::Session(functions[chosen.index]);
                     let shape = session_shape(name).filter(|_| chosen.result == Type::Record);
@@ -307,6 +308,7 @@ impl Binder<'_, '_> {
 
     fn built_in_call(&mut self, function: Function, args: Vec<Expr>) -> Result<Expr> {
         let (name, function) = (function.name, function.with_ctype(|| self.ctype(&args)));
+        self.require_released(name, function.signature().params)?;
         if !self.was_accepted_before() {
             function.require_supported()?;
         }
@@ -349,6 +351,7 @@ impl Binder<'_, '_> {
         }
         let function =
             SetFunction::resolve(name, &types_of(&args))?.with_ctype(|| self.ctype(&args));
+        self.require_released(function.name, function.signature().params)?;
         let first = args.first().map(Expr::declared);
         let (args, result) =
             self.pass(args, function.signature(), (&function.arg_types, function.result))?;

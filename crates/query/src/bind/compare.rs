@@ -50,6 +50,7 @@ impl Binder<'_, '_> {
     pub(super) fn find_operator(&self, name: &str, args: &[Expr]) -> Result<Function> {
         let mut function =
             Function::operator(name, &types_of(args))?.with_ctype(|| self.ctype(args));
+        self.require_released(function.name, function.signature().params)?;
         let is_plain = |arg: &Expr| match self.shape_of(arg) {
             Some(shape) => !shape.iter().any(|(_, ty)| has_records(*ty)),
             None => !has_records(arg.ty),

@@ -18,25 +18,6 @@ use super::{Binder, Bound, Place};
 use crate::CallTypes;
 use crate::plan::{Expr, Op, RoutineCall, SetCall, Shape};
 
-/// The built-in functions that a node of the release before couldn't find, if a definition named them.
-const OF_LEVEL_3: [&str; 15] = [
-    "_pg_char_max_length",
-    "_pg_char_octet_length",
-    "_pg_datetime_precision",
-    "_pg_index_position",
-    "_pg_interval_type",
-    "_pg_numeric_precision",
-    "_pg_numeric_precision_radix",
-    "_pg_numeric_scale",
-    "_pg_truetypid",
-    "_pg_truetypmod",
-    "aclexplode",
-    "pg_column_is_updatable",
-    "pg_index_column_has_property",
-    "pg_relation_is_updatable",
-    "pg_trigger_depth",
-];
-
 /// What a call turns out to name.
 pub(super) enum Callee {
     /// The whole call.
@@ -54,10 +35,6 @@ impl Binder<'_, '_> {
             false => Vec::new(),
         };
         self.note_built_in(call);
-        if routines.is_empty() && self.is_recording() && OF_LEVEL_3.contains(&&*call.name.name) {
-            let level = self.env.access().transaction().connection().database().level();
-            level.allow(baton_model::Level::THIRD, "storing a call of this function")?;
-        }
         let is_positional = call.arg_names.is_empty() && !call.is_variadic;
         let built_in = |args: Option<Vec<Expr>>| {
             Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))

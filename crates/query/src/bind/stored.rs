@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Binding, Declared, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql,
+    Binding, Declared, Facility, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql,
     spell_star,
 };
 use baton_syntax::ast::{self, BaseType, Span};
@@ -126,9 +126,18 @@ impl Binder<'_, '_> {
         let recording = Recording { text: text.to_owned(), ..Recording::default() };
         self.stored = Some(StoredText::new(Mode::Recording(Box::new(recording))));
         let results = bind(self)?;
-        match self.stored.take().map(|stored| stored.mode) {
-            Some(Mode::Recording(recording)) => Ok(recording.finish(results)),
-            _ => unreachable!("whatever replays other text puts the recording back"),
+        let Some(Mode::Recording(recording)) = self.stored.take().map(|stored| stored.mode) else {
+            unreachable!("whatever replays other text puts the recording back")
+        };
+        let sql = recording.finish(results);
+        self.env.access().require_released_marks(&sql).map(|()| sql)
+    }
+
+    /// Refuses to record a call of a built-in function or operator that the release before lacks.
+    pub(super) fn require_released(&self, name: &str, params: &[Type]) -> Result<()> {
+        match self.is_recording() {
+            true => self.env.access().require_released(Facility::Call(name, params)),
+            false => Ok(()),
         }
     }
 
@@ -461,6 +470,7 @@ impl Binder<'_, '_> {
             recording
                 .mark(name.bytes(), Meaning::Type(resolved.oid() - Oid::from(written.is_array)));
         }
+        self.env.access().require_released_types(self.is_recording().then_some(resolved.ty))?;
         Ok(resolved)
     }
 

@@ -28,6 +28,8 @@ mod privileges;
 mod publications;
 mod recoveries;
 mod relations;
+#[cfg(test)]
+mod released;
 mod routines;
 mod samples;
 mod settings;

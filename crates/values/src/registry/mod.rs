@@ -191,9 +191,11 @@ impl<B> Table<B> {
 
     /// The overloads that can be called by a name that PostgreSQL has too, in no order.
     pub fn list(&self) -> impl Iterator<Item = BuiltIn> {
-        let all = self.by_name.values().flatten();
-        all.filter(|it| !it.is_lacking && crate::Postgres::Function.has(it.name))
-            .map(Definition::described)
+        self.callable().filter(|it| crate::Postgres::Function.has(it.name))
+    }
+
+    pub fn callable(&self) -> impl Iterator<Item = BuiltIn> {
+        self.by_name.values().flatten().filter(|it| !it.is_lacking).map(Definition::described)
     }
 
     /// Every overload, in no order.
