@@ -20,4 +20,6 @@
 
 **Left:** Baton accepts some conversions of anonymous rows that PostgreSQL refuses, and fits their values as an assignment does. A PL/pgSQL variable with an `interval day` field takes `ROW('30')` as 30 days, where PostgreSQL has zero.
 
+That difference stays on purpose. PostgreSQL 15 gives 30 days for `ROW('30')::term`, for `t.d := '30'`, and for the same `ROW` if the field has a domain, and so does Baton. Its zero loses the value, so no program relies on it. To copy it would have made routines that store 30 days under 0.9.0 store zero after an upgrade.
+
 **Test:** sql `scripts::declared_types`.

@@ -12,6 +12,6 @@
 
 **Test:** `an_expression_follows_its_own_table_and_its_columns`, `no_item_of_a_policys_subquery_takes_the_tables_new_name` and `a_partition_can_be_attached_with_the_check_that_is_shown_for_it` in `crates/sql/tests/sessions/remade_definitions.rs`.
 
-**Still open:** Under a subscript, as in `(to_jsonb(t))['x']`, the row keeps its old names after a rename, and a dump gives it the new ones.
+**Under a subscript,** as in `(to_jsonb(t))['x']`, the row was thought to keep its old names. In 0.9.0 it has the new ones, before a dump and after it, as in PostgreSQL 15. `a_row_under_a_subscript_has_the_names_that_a_dump_gives_it` holds it to that.
 
 **Cost:** None known.

@@ -206,6 +206,20 @@ fn a_new_field_takes_no_alias_of_an_ordinality() {
     with_session(async move |session| check(session, setup, &[("TABLE v", "1, SELECT 1")]).await);
 }
 
+/// As in PostgreSQL, the keys are the names that the columns have now.
+#[test]
+fn a_row_under_a_subscript_has_the_names_that_a_dump_gives_it() {
+    with_session(async |session| {
+        let setup = "CREATE TABLE t (x int, y int, CHECK ((to_jsonb(t))['x'] <> '5'));
+            ALTER TABLE t RENAME x TO z; ALTER TABLE t RENAME y TO x";
+        let answers = [
+            ("INSERT INTO t VALUES (5, 0)", "INSERT 0 1"),
+            ("INSERT INTO t VALUES (0, 5)", "ERROR:  23514"),
+        ];
+        check(session, setup, &answers).await;
+    });
+}
+
 #[test]
 fn an_expression_follows_its_own_table_and_its_columns() {
     // `@` is the row. Each holds for (2, 1), and not for (1, 2).
