@@ -11,6 +11,7 @@ use crate::row::addition::store::{Admission, Lack};
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Body, Cell, Kind, Locker, Version};
 use crate::row::decision::{Decision, Finding, Live};
+use crate::row::fit::max_len;
 use crate::row::large::Transfer;
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::row::tidy::Litter;
@@ -225,9 +226,15 @@ impl Attempt<'_> {
         } else if let Some(queued) = cell.writers().next() {
             return Ok(Next::AwaitRecord(queued));
         }
-        let joined = cell.encode_joining_earlier(xid, &requester.transaction.0.boundaries.borrow());
+        let joined = cell.encode_joining_earlier(
+            xid,
+            addition,
+            &requester.transaction.0.boundaries.borrow(),
+        );
+        // The first join of both signs gains a bound, which may be longer than what it saves.
+        let roomy = max_len(node.forest().limits(), key, false) / 2;
         if joined.is_some_and(|joined| {
-            leaf.get(key).is_some_and(|stored| joined.len() <= stored.len())
+            leaf.get(key).is_some_and(|stored| joined.len() <= stored.len().max(roomy))
                 && node.store(tree, leaf, key, &joined, &litter)
         }) {
             return Ok(Next::Later);

@@ -204,13 +204,13 @@ impl<'c> Cell<'c> {
     /// Encodes the cell with the addition that it has just admitted in place of an earlier one of the same
     /// transaction's, if there is one since `step`. Two batches that pay from one account would otherwise fill
     /// its cell, and wait for each other.
-    pub fn encode_joining(&self, since: Option<Step>, out: &mut Vec<u8>) {
+    pub fn encode_joining(&self, admitted: &Addition, since: Option<Step>, out: &mut Vec<u8>) {
         let new = self.additions[0];
         let joined = || {
             let (at, old) =
                 self.additions.iter().enumerate().skip(1).find(|it| it.1.xid == new.xid)?;
             (old.step >= since?).then_some(())?;
-            Some((at, terms::joined(self.base()?, old.terms, new.terms)?))
+            Some((at, terms::joined(self.base()?, [old.terms, new.terms], admitted)?))
         };
         let Some((at, terms)) = joined() else { return self.encode(out) };
         baton_host::rare!("addition: it joins an earlier one");
@@ -222,12 +222,17 @@ impl<'c> Cell<'c> {
 
     /// Encodes the cell with two successive additions of a transaction as one, if it has any that nothing can
     /// tell apart by now. Those of two calls of a function are such once the second call has ended.
-    pub fn encode_joining_earlier(&self, xid: Xid, boundaries: &Boundaries) -> Option<Vec<u8>> {
+    pub fn encode_joining_earlier(
+        &self,
+        xid: Xid,
+        next: &Addition,
+        boundaries: &Boundaries,
+    ) -> Option<Vec<u8>> {
         let own = self.additions.iter().enumerate().filter(|it| it.1.xid == xid);
         let (newer, older, terms) =
             own.clone().zip(own.skip(1)).find_map(|((newer, new), (older, old))| {
                 (!boundaries.separate(old.step, new.step)).then_some(())?;
-                Some((newer, older, terms::joined(self.base()?, old.terms, new.terms)?))
+                Some((newer, older, terms::joined(self.base()?, [old.terms, new.terms], next)?))
             })?;
         let (mut additions, mut encoded) = (self.additions.clone(), Vec::new());
         additions[newer].terms = &terms;

@@ -72,7 +72,7 @@ impl NodeState {
         let mut encoded = Vec::with_capacity(leaf.get(key).map_or(0, <[u8]>::len) + ROOM_TO_FOLD);
         let has_grown = cell.additions.len() > before;
         let joins_since = addition.joins_since.filter(|_| has_grown).map(Step);
-        cell.encode_joining(joins_since, &mut encoded);
+        cell.encode_joining(addition, joins_since, &mut encoded);
         let oldest_other = cell.additions.iter().rfind(|it| it.xid != by.0);
         if let Some(other) = oldest_other.filter(|_| has_grown) {
             if encoded.len() + cell.growth_by_settings() + cell.room_to_leave(max / RESERVE) > max {
@@ -81,7 +81,7 @@ impl NodeState {
         } else if has_grown && encoded.len() > max {
             // A spill is logged even if the cell is not stored, so only a lone adder makes one.
             if cell.versions.len() > 1 && self.spill((tree, key), cell, 0) {
-                cell.encode_joining(joins_since, &mut encoded);
+                cell.encode_joining(addition, joins_since, &mut encoded);
             }
             if encoded.len() > max {
                 return Admission::Refused(Refusal::Unfit);

@@ -178,8 +178,13 @@ pub fn balance(row: &[u8], column: usize, amount: Exact) -> Option<(i128, Range)
 }
 
 /// The terms of one addition that does and asks what these two do in turn. `None` unless they have the same columns.
-pub fn joined(row: &[u8], first: &[u8], second: &[u8]) -> Option<Vec<u8>> {
-    let added = |terms| amounts(terms).map(|term| Some(term?.0));
+///
+/// Others will count only its sum. So if that turns back between the two, the shared bounds must hold there by a bound
+/// of its own, or the change feed could show a row that breaks them. Any `sample` for those columns has them.
+pub fn joined(row: &[u8], [first, second]: [&[u8]; 2], sample: &Addition) -> Option<Vec<u8>> {
+    fn added(terms: &[u8]) -> impl Iterator<Item = Option<usize>> {
+        amounts(terms).map(|term| Some(term?.0))
+    }
     let set = |terms| settings(terms).map(|(column, _)| column);
     (added(first).eq(added(second)) && set(first).eq(set(second))).then_some(())?;
     let mut both = Addition::default();
@@ -187,10 +192,22 @@ pub fn joined(row: &[u8], first: &[u8], second: &[u8]) -> Option<Vec<u8>> {
         let column = column?;
         let ((earlier, needs), (later, then)) =
             (effect(first, column, 0)?, effect(second, column, 0)?);
-        let needs = match baton_host::planted!("rule-25-joined-addition-forgets-a-bound") {
+        let mut needs = match baton_host::planted!("rule-25-joined-addition-forgets-a-bound") {
             true => needs,
             false => needs.and(then.shifted(-earlier)),
         };
+        if earlier.signum() * later.signum() < 0
+            && !baton_host::planted!("rule-25-joined-addition-forgets-its-turn")
+        {
+            added(&sample.stored).any(|it| it == Some(column)).then_some(())?;
+            let limits =
+                effect(&sample.shared, column, 0)?.1.and(balance(row, column, 0.into())?.1);
+            let Range { low, high } = limits.shifted(-earlier);
+            needs = needs.and(match earlier < 0 {
+                true => Range { low, ..Range::ALL },
+                false => Range { high, ..Range::ALL },
+            });
+        }
         let (held, _) = Exact::find(row, column)?;
         let unit = at_places(Exact { coefficient: 1, ..held }, PLACES)?;
         let exact = |count: i128| Some(Exact { coefficient: count.try_into().ok()?, ..held });
