@@ -416,7 +416,7 @@ impl Transaction {
         self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
             || self.0.posts.borrow().may_have_changed(tree, key)
                 && !baton_host::planted!("adder-joins-its-line-unseen")
-            || self.0.sharing.borrow().has_group_on(tree, key)
+            || self.0.sharing.borrow().has_lock_on(tree, key)
     }
 
     /// The sequence's state is removed if this transaction commits.

@@ -290,3 +290,31 @@ fn locks_exclude_each_other_and_no_entry_loses_its_account() {
         });
     }
 }
+
+#[test]
+fn a_sharer_under_a_blanket_goes_ahead_of_those_who_wait_for_it() {
+    const LOCK: &str = "SELECT balance FROM account WHERE id = 1 FOR UPDATE; COMMIT";
+    let answers = async || {
+        let node = Cluster::new().start_node(1).await;
+        let [mut sharer, mut holder, mut waiter] =
+            [node.connect().await, node.connect().await, node.connect().await];
+        sharer
+            .run(
+                "CREATE TABLE account (id int PRIMARY KEY, balance int);
+                CREATE TABLE entry (account int REFERENCES account);
+                INSERT INTO account SELECT generate_series(1, 200), 0",
+            )
+            .await;
+        for key in 1..=200 {
+            sharer.run(&format!("INSERT INTO entry VALUES ({key})")).await;
+        }
+        sharer.run("BEGIN; INSERT INTO entry VALUES (1)").await;
+        holder.run("BEGIN; UPDATE account SET balance = balance + 1 WHERE id = 1").await;
+        waiter.start_waiting(&format!("BEGIN; {LOCK}")).await;
+        sharer.start_waiting(LOCK).await;
+        holder.run("COMMIT").await;
+        format!("{} {}", sharer.answer().await, waiter.answer().await)
+    };
+    assert!(!with_bug(None, answers()).contains("ERROR"));
+    assert!(with_bug(Some("rule-28-sharer-loses-its-turn"), answers()).contains("40P01"));
+}

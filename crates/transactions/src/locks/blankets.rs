@@ -74,6 +74,10 @@ enum Place {
 }
 
 impl Share {
+    pub fn is_of(&self, tree: Tree, key: &[u8]) -> bool {
+        self.row.has(tree, key)
+    }
+
     /// The caller must then count a release of the sharer's, as after [`Group::leave`].
     pub fn give_up(&self) {
         self.move_to(&mut self.place.lock(), Place::GivenUp);
@@ -188,7 +192,7 @@ impl Transaction {
 
     #[inline]
     pub(crate) fn has_share(&self, tree: Tree, key: &[u8]) -> bool {
-        self.0.sharing.borrow().shares.iter().any(|(_, share)| share.row.has(tree, key))
+        self.0.sharing.borrow().has_share(tree, key)
     }
 }
 

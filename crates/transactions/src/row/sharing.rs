@@ -37,8 +37,13 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    pub fn has_group_on(&self, tree: Tree, key: &[u8]) -> bool {
-        self.groups.iter().any(|(_, group)| group.row.has(tree, key))
+    pub fn has_lock_on(&self, tree: Tree, key: &[u8]) -> bool {
+        self.groups.iter().any(|(_, group)| group.row.has(tree, key)) || self.has_share(tree, key)
+    }
+
+    #[inline]
+    pub fn has_share(&self, tree: Tree, key: &[u8]) -> bool {
+        self.shares.iter().any(|(_, share)| share.is_of(tree, key))
     }
 
     pub fn give_up_since(&mut self, step: Step, sharer: &Writer) {
@@ -119,7 +124,10 @@ impl Requester<'_> {
 
     /// The modes in which its transaction holds the row.
     pub fn own_modes(&self, cell: &Cell<'_>) -> impl Iterator<Item = Mode> {
-        cell.locks().filter(|&lock| self.is_own(lock)).map(|(_, mode)| mode)
+        let has_share = self.transaction.has_share(self.request.tree, self.request.key)
+            && !planted!("rule-28-sharer-loses-its-turn");
+        let in_cell = cell.locks().filter(|&lock| self.is_own(lock)).map(|(_, mode)| mode);
+        in_cell.chain(has_share.then(|| RowLock::KeyShare.into()))
     }
 
     fn is_own(&self, lock: (Xid, Mode)) -> bool {
