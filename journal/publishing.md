@@ -106,5 +106,4 @@ One transaction of ten million rows, on two nodes with caches of 128 MiB, took a
 - Additions that set a column, and those to tables with enums.
 - Row filters, column lists, `TABLES IN SCHEMA`, `publish_via_partition_root`, `binary`.
 - `baton check` gives up a damaged stream, but can't mend the leaf with the head and the slots.
-- A restore from before the first slot has no leap, so its positions may repeat.
 - `baton follow` from Baton copies each table with one session.

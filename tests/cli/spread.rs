@@ -103,3 +103,38 @@ fn up_spreads_a_new_database_and_a_restore_spreads_it_anew() {
         assert_eq!(number(&mut Client::connect(&url, NoTls).unwrap(), query), 20_000);
     }
 }
+
+/// Baton's own trees move to the root after the first restore, and have no block servers after the second.
+#[test]
+fn the_feed_works_after_a_restore_onto_block_servers_and_after_one_back() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut dir = scratch.path().join("original");
+    let (mut cluster, mut url) = up_with("", &dir, 1);
+    let publish = "CREATE TABLE t (id serial PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t";
+    Client::connect(&url, NoTls).unwrap().batch_execute(publish).unwrap();
+    let use_the_feed = |url: &str| {
+        let mut client = Client::connect(url, NoTls).unwrap();
+        for sql in [
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
+            "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
+            "INSERT INTO t DEFAULT VALUES",
+            "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())",
+        ] {
+            client.batch_execute(sql).unwrap();
+        }
+    };
+    use_the_feed(&url);
+    for (name, options) in [("spread", "restore --block-servers 2"), ("whole", "restore")] {
+        let (next, backup) = (scratch.path().join(name), dir.with_extension("backup"));
+        output(in_folder("backup", &dir).arg("--to").arg(&backup));
+        assert!(cluster.stop(Signal::INT).success());
+        output(&mut with_paths(options, &[("--from", &backup), ("--dir", &next)]));
+        std::fs::copy(dir.join("password"), next.join("password")).unwrap();
+        dir = next;
+        let (first_run, first_url) = up_with("", &dir, 1);
+        use_the_feed(&first_url);
+        assert!(first_run.stop(Signal::INT).success());
+        (cluster, url) = up_with("", &dir, 1);
+        use_the_feed(&url);
+    }
+}

@@ -35,6 +35,13 @@ pub struct DamagedBlock {
     pub cause: String,
 }
 
+impl DamagedBlock {
+    /// The block that this error's text names. Nodes pass on only the text.
+    pub fn named_by(text: &str) -> Option<BlockId> {
+        text.strip_prefix("block ")?.split_once(" is damaged: ")?.0.parse().ok().map(BlockId)
+    }
+}
+
 impl Page {
     /// A block that has never been changed.
     pub fn blank(id: BlockId, block_size: usize) -> Self {

@@ -26,6 +26,8 @@ pub const DRAIN_SECONDS: u64 = 2;
 /// How long a leaving node waits for its dirty blocks to be stored. What is left after that is
 /// recovered as after a crash.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(3);
+/// How long it waits for the change feed to take its last changes.
+const SEALING_TIME: Duration = Duration::from_secs(1);
 
 /// The SQLSTATE with which each layer refuses a stored format.
 const UNKNOWN_FORMAT: &str = "0A000";
@@ -225,6 +227,11 @@ impl Node {
         let Some(parts) = self.state.current() else { return };
         if !self.state.engine.drain(self.drain_time).await {
             tracing::warn!("some transactions did not finish in time, and were aborted");
+        }
+        if !matches!(timeout(SEALING_TIME, parts.database.hand_in_notes()).await, Ok(Ok(()))) {
+            tracing::info!(
+                "some changes may not be in the feed yet, and will be added by another node"
+            );
         }
         if !matches!(timeout(CHECKPOINT_TIME, parts.cache.checkpoint()).await, Ok(Ok(()))) {
             tracing::info!("some blocks are not stored yet, and will be recovered from the log");

@@ -205,6 +205,8 @@ fn a_stream_that_is_wrong_is_noticed() {
         "feed-rule-6-position-is-stale",
         "feed-rule-7-snapshot-is-later",
         "feed-rule-8-run-passes-an-update",
+        "feed-rule-9-birth-counts-as-a-gap",
+        "rule-25-joined-addition-forgets-its-turn",
     ] {
         let caught = (0..40).find(|&seed| {
             let (workload, bug) = (Workload::Published, Some(bug.to_owned()));

@@ -8,6 +8,7 @@ use baton_cache::Cache;
 use baton_membership::{Channel, Life};
 use baton_model::{LifeId, View};
 use baton_tree::{Forest, Tree};
+use futures::future::try_join;
 use parking_lot::Mutex;
 
 use crate::commit::horizon::Horizon;
@@ -97,7 +98,7 @@ pub struct Config {
     pub receipt_time: Duration,
     /// How long notifications are kept at least, for listeners that move to another node.
     pub notification_time: Duration,
-    /// The memory for the notes that the change feed seals at once.
+    /// How many bytes of notes the change feed seals at once.
     pub round_bytes: usize,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
@@ -357,7 +358,9 @@ impl Database {
         node.keep_running(async |node| node.announce_notifications().await);
         node.keep_running(async |node| node.feed_listeners().await);
         node.keep_running(async |node| node.keep_trimming_notifications().await);
-        node.keep_running(async |node| node.follow_feed().await);
+        node.keep_running(async |node| {
+            try_join(node.follow_feed(), node.tend_notes()).await.map(drop)
+        });
         node.keep_running(async |node| node.announce_notes().await);
         node.keep_running(async |node| node.keep_sealing().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.

@@ -9,6 +9,8 @@ use crate::Xid;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+const MALFORMED: &str = "is malformed";
+
 /// After any of these, roll back the transaction or a savepoint.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
@@ -70,7 +72,12 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn malformed(what: &str) -> Self {
-        Self::Damaged(format!("a stored {what} is malformed"))
+        Self::Damaged(format!("a stored {what} {MALFORMED}"))
+    }
+
+    /// Whether sound blocks hold something that makes no sense, so that no second reading can help.
+    pub(crate) fn is_malformed(&self) -> bool {
+        matches!(self, Self::Damaged(cause) if cause.ends_with(MALFORMED))
     }
 
     /// A row that is read from overflow is copied about twice on its way.

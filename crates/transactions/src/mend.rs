@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_cache::{Block, Cache, CacheError};
-use baton_model::BlockId;
+use baton_model::{BlockId, DamagedBlock};
 use baton_tree::Lost;
 
 use crate::commit::past::is_time_block;
@@ -52,6 +52,13 @@ impl Database {
 }
 
 impl NodeState {
+    /// Whether an error is of a block that no server has. A read that has only failed gives the same kind.
+    pub async fn is_of_a_lost_block(&self, error: &Error) -> bool {
+        let Error::Damaged(cause) = error else { return false };
+        let Some(block) = DamagedBlock::named_by(cause) else { return false };
+        self.cache.lost_version(block).await.is_some()
+    }
+
     /// Reads a block. If it is a scratch or time block and lost, it is first made blank. To a snapshot that
     /// needed it, it has then been reused too early, which can give an error but no wrong answer (rule 21).
     pub async fn read_scratch(&self, id: BlockId) -> Result<Block> {

@@ -1,7 +1,8 @@
 //! Purging: wiping the copies of erased data that lie outside the trees which still hold rows.
 //!
 //! `VACUUM FULL` copies a table's live rows into new trees. What was erased is then still in the
-//! old trees until they are felled, in version blocks, in the vacuum's place, and in the replies that receipts keep.
+//! old trees until they are felled, in version blocks, in the vacuum's place, in the replies that receipts keep,
+//! and in the change feed.
 
 use std::sync::Arc;
 
@@ -35,8 +36,10 @@ impl Connection {
 impl NodeState {
     async fn purge(self: &Arc<Self>, purge: Purge) -> Result<()> {
         let mut forgetful = self.forget_replies(|reply| !reply.is_empty()).await?;
+        forgetful.extend(Box::pin(self.purge_feed()).await?);
         if purge == Purge::Everything {
             forgetful.push(system::ROOT);
+            self.trim_clear_notifications().await?;
         }
         self.wipe_remains(&forgetful).await?;
         if purge == Purge::Everything {

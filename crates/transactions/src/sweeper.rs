@@ -28,6 +28,8 @@ use crate::{Direction, Error, Result};
 const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
+/// A tree that the change feed needs is tried again, and a failing disk is slow.
+const PAUSE_AFTER_DAMAGE: std::time::Duration = std::time::Duration::from_secs(1);
 const CONCURRENT_SWEEPS: usize = 16;
 /// The leaves that a long sweep takes at once, with a small cache and with a large one.
 const LEAVES_AT_ONCE: (usize, usize) = (32, 128);
@@ -61,7 +63,7 @@ struct Values {
 struct Objects {
     sequences: Vec<u64>,
     /// Trees that may have lost their owners.
-    trees: Vec<Tree>,
+    trees: BTreeSet<Tree>,
     audit: bool,
 }
 
@@ -130,7 +132,7 @@ impl Sweeper {
     }
 
     pub fn check_tree(&self, tree: Tree) {
-        self.objects.lock().trees.push(tree);
+        self.objects.lock().trees.insert(tree);
     }
 
     pub fn drop_after(&self, at: Timestamp, tree: Tree) {
@@ -219,10 +221,14 @@ impl NodeState {
             let removed = self.forest().remove(system::SEQUENCES, &id.to_be_bytes()).await;
             self.carry_on(removed.map(drop).map_err(Error::from))?;
         }
-        match self.drop_unowned(&objects.trees).await {
+        match self.drop_unowned(&Vec::from_iter(objects.trees.iter().copied())).await {
             // Dropping a tree may be just what a full disk needs.
             Err(Error::DiskFull | Error::Outage) => {
                 self.sweeper.objects.lock().trees.extend(objects.trees)
+            }
+            damaged @ Err(Error::Damaged(_)) => {
+                self.carry_on(damaged)?;
+                baton_host::sleep(PAUSE_AFTER_DAMAGE).await;
             }
             result => self.carry_on(result)?,
         }

@@ -117,6 +117,7 @@ impl State {
         let (node, connection) = (self.connection.node(), &self.connection.0);
         if let Some(writer) = self.writer.get() {
             node.writers.abort(writer);
+            self.note.take();
             self.posts.take().end(node, writer);
             connection.leaves.borrow_mut().finish();
             let spans = self.writes.take().spans.0;

@@ -99,6 +99,11 @@ impl Transaction {
     /// The tree is destroyed if this transaction commits.
     pub async fn drop_tree(&self, tree: Tree) -> Result<()> {
         self.0.trees.borrow_mut().push(tree);
+        self.disown(tree).await
+    }
+
+    /// The same, but only once the sweeper is told of it, or audits the trees.
+    pub(crate) async fn disown(&self, tree: Tree) -> Result<()> {
         self.delete(OWNED_TREES, &tree.id.0.to_be_bytes()).await.map(drop)
     }
 
@@ -271,13 +276,13 @@ impl NodeState {
         for &tree in trees {
             unowned.extend((!self.is_owned(tree).await?).then_some(tree));
         }
-        if !unowned.is_empty() {
-            Box::pin(Database(self.clone()).seal_before_drop()).await?;
-        }
+        let held_up = Box::pin(Database(self.clone()).seal_before_drop(&mut unowned)).await;
         for tree in unowned {
             self.forest().drop_tree(tree).await?;
         }
-        Ok(())
+        let Some((needed, error)) = held_up else { return Ok(()) };
+        needed.into_iter().for_each(|tree| self.sweeper.check_tree(tree));
+        Err(error)
     }
 
     /// Drops the trees that dead lives left without owners.

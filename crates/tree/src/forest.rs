@@ -99,6 +99,11 @@ impl Forest {
         self.0.spaces.iter().any(Space::lacks_room)
     }
 
+    /// The same for the blocks that this tree takes and frees.
+    pub fn lacks_room_for(&self, tree: Tree) -> bool {
+        self.space_for(tree.id).lacks_room()
+    }
+
     /// The tree that a block was lately a node of, and its level there, where leaves have 0.
     pub async fn place_of(&self, block: BlockId) -> Result<Option<(TreeId, u8)>> {
         let node = Node(self.0.cache.read_hint(block).await?);

@@ -17,7 +17,7 @@ use crate::directory::Entry;
 use crate::edit::Frame;
 use crate::layout::{FIRST_ALLOCATED, link_bytes};
 use crate::node::{FENCES, Node, Place, RIGHT, Target};
-use crate::space::List;
+use crate::space::{DISK_FULL, List};
 use crate::split::Link;
 use crate::{Forest, Need, Result, Tree, TreeError};
 
@@ -49,7 +49,8 @@ impl Forest {
 
     /// The same tree, with the root that it has now.
     pub async fn as_listed(&self, tree: Tree) -> Result<Tree> {
-        if !(tree.may_move() && self.cache().is_spread()) {
+        // It may also have moved before a backup that was restored without block servers.
+        if !tree.may_move() {
             return Ok(tree);
         }
         let listed = Box::pin(self.entry(tree.id)).await?.map_or(tree, |entry| entry.tree);
@@ -66,6 +67,22 @@ impl Forest {
             true => self.as_listed(tree).await,
             false => Ok(tree),
         }
+    }
+
+    /// The tree with its last root. It moves one that is due to, so that the caller need not follow it.
+    pub async fn settle(&self, mut tree: Tree) -> Result<Tree> {
+        tree = self.as_listed(tree).await?;
+        let mut is_due = tree.may_move() && self.has_system_area_at(self.cache().level());
+        while is_due {
+            is_due = match self.try_to_move_root(tree).await {
+                // Nobody else can move it either.
+                Err(DISK_FULL) => false,
+                has_moved => !has_moved?,
+            };
+            tree = self.as_listed(tree).await?;
+            is_due &= tree.may_move();
+        }
+        Ok(tree)
     }
 
     /// Reads only the inner nodes of the trees that are in place.

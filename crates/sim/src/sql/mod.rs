@@ -16,6 +16,7 @@ mod subscribers;
 mod tenants;
 mod times;
 mod transfers;
+mod wallets;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -107,8 +108,8 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
     let code = code.chain(tenants::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_tenants));
     let code = code.chain(times::SCHEMA.iter().copied().filter(|_| cluster.scenario.sets_clocks));
-    let code = code
-        .chain(subscribers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_subscribers));
+    let published = wallets::SCHEMA.iter().chain(subscribers::SCHEMA).copied();
+    let code = code.chain(published.filter(|_| cluster.scenario.has_subscribers));
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
     let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
     let schema = match cluster.scenario.has_partitions {

@@ -13,9 +13,9 @@ use baton_model::LifeId;
 use baton_pgoutput::{Datum, Frame, Lsn, Message, Time, Tuple};
 use baton_simhost::random::{millis, one_in};
 
-use super::Query;
 use super::connection::{Connection, Failure, Protocol, Rows};
 use super::session::register;
+use super::{Query, wallets};
 use crate::checks::{Checker, Verdict, Violation, require};
 use crate::cluster::Cluster;
 use crate::history::Register;
@@ -101,11 +101,14 @@ fn texts(tuple: &Tuple) -> Vec<String> {
     tuple.values().map(text).collect()
 }
 
-async fn ask(connection: &mut Connection, sql: &str) -> Result<Rows, Failure> {
+pub(super) async fn ask(connection: &mut Connection, sql: &str) -> Result<Rows, Failure> {
     timeout(PATIENCE, connection.query(&Query::new(sql))).await.unwrap_or(Err(Failure::Lost))
 }
 
-async fn open(cluster: &Cluster, is_for_replication: bool) -> Result<Connection, Failure> {
+pub(super) async fn open(
+    cluster: &Cluster,
+    is_for_replication: bool,
+) -> Result<Connection, Failure> {
     let setting = is_for_replication.then_some(("replication", "database"));
     let opening =
         Connection::open(cluster.sql_address(cluster.any_entrance()), Protocol::Simple, setting);
@@ -235,6 +238,12 @@ impl Subscriber<'_> {
                     changes.push((table, Some(texts(old.tuple())), None))
                 }
                 Message::Commit { end, .. } => {
+                    for (table, _, new) in &changes {
+                        let table: &String = &names[table];
+                        let is_possible =
+                            new.as_ref().is_none_or(|it| wallets::is_possible(table, it));
+                        require!(Checker::Feed, is_possible, "{table} never had the row {new:?}");
+                    }
                     for (table, old, new) in changes.drain(..).filter(|it| is_copied(&names[&it.0]))
                     {
                         self.apply(&names[&table], old, new)?;
@@ -330,7 +339,13 @@ impl Subscriber<'_> {
             sleep(millis(0..200)).await;
             if one_in(3) { self.compare().await? } else { self.catch_up().await? }
         }
-        self.compare().await
+        self.compare().await?;
+        // No run has a cause for that, so it holds for the slots that nobody reads too.
+        const LOST: &str = "SELECT slot_name FROM pg_replication_slots WHERE wal_status = 'lost'";
+        let lost =
+            persist(async || Ok(ask(&mut open(self.cluster, false).await?, LOST).await?)).await?;
+        require!(Checker::Feed, lost.is_empty(), "the slots {lost:?} are lost");
+        Ok(())
     }
 }
 
@@ -356,5 +371,6 @@ pub async fn subscriber(cluster: Rc<Cluster>) {
         cluster.history().streamed.push(subscriber.writes);
         Ok(())
     };
-    run.await.unwrap_or_else(|violation| cluster.report(violation));
+    let run = async { run.await.unwrap_or_else(|violation| cluster.report(violation)) };
+    futures::join!(run, wallets::keep_swinging(&cluster));
 }

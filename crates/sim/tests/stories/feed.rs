@@ -1,6 +1,7 @@
 //! Slots, after an operator has had storage go on in a way that may have lost commits.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use baton_pgoutput::{Datum, Frame, Lsn, Message};
 use baton_sim::sql::{Connection, Protocol, Query, ask_at};
@@ -13,17 +14,17 @@ fn mirrored(seed: u64) -> Scenario {
     Scenario { storage_servers: 3, ..Scenario::story(Stack::Sql, 3, seed) }
 }
 
-async fn ask(stage: &Stage, sql: &str) -> String {
+pub async fn ask(stage: &Stage, sql: &str) -> String {
     ask_at(stage.sql_address(0), sql).await.concat().join(" ")
 }
 
 /// Returns the position after it.
-async fn insert(stage: &Stage, id: u32) -> Lsn {
+pub async fn insert(stage: &Stage, id: u32) -> Lsn {
     ask(stage, &format!("INSERT INTO t VALUES ({id})")).await;
     ask(stage, "SELECT pg_current_wal_lsn()").await.parse().unwrap()
 }
 
-async fn publish(stage: &Stage, slots: &[&str]) {
+pub async fn publish(stage: &Stage, slots: &[&str]) {
     stage.mirrors_whole().await;
     ask(stage, "CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t").await;
     for slot in slots {
@@ -37,13 +38,17 @@ async fn read(stage: &Stage, slot: &str, from: Lsn, goal: Lsn) -> String {
     read_at(stage.sql_address(1), slot, from, goal).await
 }
 
-async fn read_at(node: SocketAddr, slot: &str, from: Lsn, goal: Lsn) -> String {
+async fn start_at(node: SocketAddr, slot: &str, from: Lsn) -> Connection {
     let setting = Some(("replication", "database"));
     let mut consumer = Connection::open(node, Protocol::Simple, setting).await.unwrap();
     let options = "(proto_version '1', publication_names 'p')";
     let start = Query::new(format!("START_REPLICATION SLOT {slot} LOGICAL {from} {options}"));
     consumer.send(&[&start], None).await.unwrap();
-    let mut rows = String::new();
+    consumer
+}
+
+pub async fn read_at(node: SocketAddr, slot: &str, from: Lsn, goal: Lsn) -> String {
+    let (mut consumer, mut rows) = (start_at(node, slot, from).await, String::new());
     loop {
         match consumer.next_data().await.map(|data| Frame::decode(data).unwrap()) {
             Err(failure) => return failure.code().expect("it is refused").to_owned(),
@@ -81,7 +86,7 @@ async fn serve_again(stage: &Stage) {
 const RESUME: &str =
     "SELECT baton_resume_slot(slot_name) FROM pg_replication_slots WHERE wal_status = 'unreserved'";
 
-const STATUS: &str = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
+pub const STATUS: &str = "SELECT wal_status FROM pg_replication_slots ORDER BY slot_name";
 
 #[test]
 fn a_slot_outlasts_the_replacement_of_an_awaited_mirror() {
@@ -249,4 +254,59 @@ fn three_mirrors_at_new_addresses_put_the_slots_in_doubt() {
     (0..2).for_each(|seed| tell_once(mirrored(seed), story));
     let violation = expose_in("feed-rule-2-copy-unnoticed", mirrored, story);
     assert!(violation.detail.contains("it is served"), "{violation}");
+}
+
+/// Such a backup or snapshot has no head that could tell of the original's positions.
+#[test]
+fn a_copy_from_before_the_first_slot_shares_no_position_with_its_original() {
+    const SLOT: &str = "SELECT lsn FROM pg_create_logical_replication_slot('s', 'pgoutput')";
+    tell_once(Scenario::story(Stack::Sql, 2, 0), async |stage| {
+        publish(stage, &[]).await;
+        let restore = async || stage.start_restored_backup().await.unwrap();
+        let copies = [stage.start_snapshot(), restore().await, restore().await];
+        let mut starts = vec![ask(stage, SLOT).await.parse::<Lsn>().unwrap().0];
+        let end = insert(stage, 1).await;
+        for (index, copy) in copies.iter().enumerate() {
+            let node = copy.start_node(0);
+            let position = async |sql| ask_at(node, sql).await[0][0].parse::<Lsn>().unwrap().0;
+            let is_restored = index > 0;
+            assert!(!is_restored || position("SELECT pg_current_wal_lsn()").await > end.0);
+            let start = position(SLOT).await;
+            assert!(start >= 1 << 44 && starts.iter().all(|it| it.abs_diff(start) > 1 << 20));
+            starts.push(start);
+        }
+    });
+}
+
+#[test]
+fn the_streams_time_comes_back_with_a_corrected_clock() {
+    tell_once(Scenario::story(Stack::Sql, 2, 0), async |stage| {
+        let set_clocks = async |lead| {
+            stage.servers().into_iter().for_each(Machine::cut_power);
+            stage.disconnect_observer();
+            stage.servers().into_iter().for_each(|it| it.skew_wall_clock(lead));
+            serve_again(stage).await;
+        };
+        publish(stage, &["s"]).await;
+        set_clocks(Duration::from_secs(10 * 365 * 86_400)).await;
+        let wild = insert(stage, 1).await;
+        set_clocks(Duration::ZERO).await;
+        insert(stage, 2).await;
+        let times = [first_time(stage, Lsn(0)).await, first_time(stage, wild).await];
+        assert!(times[1] < times[0], "{times:?}");
+    });
+}
+
+/// That of the first transaction from a position on.
+async fn first_time(stage: &Stage, from: Lsn) -> i64 {
+    millis(100).await;
+    let mut consumer = start_at(stage.sql_address(0), "s", from).await;
+    loop {
+        if let Frame::Data { message, .. } =
+            Frame::decode(consumer.next_data().await.unwrap()).unwrap()
+            && let Message::Begin { time, .. } = Message::decode(message).unwrap()
+        {
+            return time.0;
+        }
+    }
 }

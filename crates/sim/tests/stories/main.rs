@@ -10,6 +10,7 @@ mod disk;
 mod errands;
 mod eviction;
 mod feed;
+mod feed_damage;
 mod full_links;
 mod holds;
 mod mending;

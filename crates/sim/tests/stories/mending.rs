@@ -19,19 +19,19 @@ const TRUNK: u8 = 3;
 /// Those below are at fixed addresses.
 const FIRST_ALLOCATED: u64 = 256;
 
-struct Stored {
-    file: PathBuf,
-    at: u64,
-    id: BlockId,
-    body: Vec<u8>,
+pub struct Stored {
+    pub file: PathBuf,
+    pub at: u64,
+    pub id: BlockId,
+    pub body: Vec<u8>,
 }
 
 impl Stored {
-    fn is_allocated(&self, kind: u8) -> bool {
+    pub fn is_allocated(&self, kind: u8) -> bool {
         (FIRST_ALLOCATED..1 << 56).contains(&self.id.0) && self.body[0] == kind
     }
 
-    fn has(&self, text: &str) -> bool {
+    pub fn has(&self, text: &str) -> bool {
         self.body.windows(text.len()).any(|it| it == text.as_bytes())
     }
 
@@ -42,7 +42,7 @@ impl Stored {
         texts.any(|it| it.is_some_and(is_noise))
     }
 
-    fn harm(&self, stage: &Stage) {
+    pub fn harm(&self, stage: &Stage) {
         stage.storage.disk().flip_bit(&self.file, self.at + 100, 0);
     }
 }
@@ -74,7 +74,7 @@ async fn prepare(stage: &Stage) -> Vec<Stored> {
     flushed(stage).await
 }
 
-async fn flushed(stage: &Stage) -> Vec<Stored> {
+pub async fn flushed(stage: &Stage) -> Vec<Stored> {
     run(stage, 0, "CHECKPOINT").await;
     flush_staging(stage).await;
     let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
@@ -87,7 +87,7 @@ async fn flushed(stage: &Stage) -> Vec<Stored> {
 }
 
 /// Harms the blocks while no cache has them.
-async fn lose(stage: &Stage, victims: &[&Stored]) {
+pub async fn lose(stage: &Stage, victims: &[&Stored]) {
     stage.servers().into_iter().for_each(Machine::cut_power);
     victims.iter().for_each(|victim| victim.harm(stage));
     stage.heal();
@@ -273,6 +273,8 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
     for is_by_check in [true, false] {
         let scenario = Scenario { cache_blocks: 256, ..Scenario::story(Stack::Sql, 1, 0) };
         tell_once(scenario, async move |stage| {
+            // A new life stocks its version blocks only once it knows the horizon.
+            millis(200).await;
             fill(stage, 0, "t", 1).await;
             let update = async |text: &str, times| {
                 for _ in 0..times {

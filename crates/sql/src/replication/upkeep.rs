@@ -75,25 +75,35 @@ impl Service {
     /// False if there is more to free at once.
     async fn tend_feed(&self) -> Result<bool> {
         let retain = async |access: &Access| {
-            let mut feed = access.transaction().lock_feed().await.or_sql()?;
+            let feed = access.transaction().lock_feed().await.or_sql()?;
             // A slot that the feed shows was made in a database that this directory has, or that is gone.
             access.refresh().await?;
             let (directory, slots) = (access.directory(), feed.slots().await.or_sql()?);
-            let is_done = feed.retain(|database| keep_size(&directory, database)).await.or_sql()?;
+            feed.retain(|database| keep_size(&directory, database)).await.or_sql()?;
             let mut idle = access.capture().await?.marked;
-            if is_done && slots.is_empty() && idle.is_empty() {
-                feed.stop().await.or_sql()?;
-            }
             idle.retain(|database| !has_slot(&slots, *database));
-            Ok((is_done, idle, directory))
+            Ok((idle, directory))
         };
         let first = self.open_first().catalog.clone();
-        let (is_done, idle, directory) = self.transact_briefly(&first, None, retain).await?;
+        let (idle, directory) = self.transact_briefly(&first, None, retain).await?;
+        // Damage to the stream must undo nothing of the above, nor keep the recording on.
+        let free = async |access: &Access| {
+            let mut feed = access.transaction().lock_feed().await.or_sql()?;
+            let is_done = feed.free().await.or_sql()?;
+            if is_done
+                && feed.slots().await.or_sql()?.is_empty()
+                && access.capture().await?.marked.is_empty()
+            {
+                feed.stop().await.or_sql()?;
+            }
+            Ok(is_done)
+        };
+        let is_done = self.transact_briefly(&first, None, free).await;
         for database in idle {
             let name = directory.find_database(database).map(|it| it.name.as_str());
             self.release(database, name).await?;
         }
-        Ok(is_done)
+        is_done
     }
 
     /// Stops the recording in a database, unless it has got a slot again. One that is gone has no name.

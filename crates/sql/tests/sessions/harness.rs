@@ -52,7 +52,12 @@ impl Cluster {
 
     /// With its only block server. Its nodes cache 4 MiB.
     pub fn with_block_server() -> (Self, Machine) {
-        let first_map = Some(Arc::new(Map::new(1, 1, ExtentSize(4))));
+        Self::with_block_server_from(4)
+    }
+
+    /// The same, where the root keeps the blocks below this one.
+    pub fn with_block_server_from(first: u64) -> (Self, Machine) {
+        let first_map = Some(Arc::new(Map::new(1, 1, ExtentSize(first))));
         let cache = baton_cache::Config::tiny(8192, 512);
         let adjust = |tiny| ServerConfig { first_map, ..tiny };
         let cluster = baton_testbed::Cluster::with_storage(8192, cache, adjust);

@@ -123,7 +123,7 @@ impl NodeState {
     /// The tree that a row of [`RECEIPT_TREES`] names.
     async fn tree_in(&self, row: &[u8]) -> Result<Tree> {
         let tree = baton_wire::decode(row).map_err(|_| Error::malformed("tree of receipts"))?;
-        Ok(self.forest().locate(tree).await?)
+        Ok(self.forest().as_listed(tree).await?)
     }
 
     /// Keeps the reply to a transaction of a session's own, under its ID as the number.

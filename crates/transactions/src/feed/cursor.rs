@@ -4,7 +4,7 @@ use baton_host::planted;
 use bytes::{Buf, Bytes, BytesMut};
 
 use super::note::{LENGTH_BYTES, Mark, first_of};
-use super::store::{Feed, Stamp, malformed, open_chunk, unpack};
+use super::store::{Feed, Stamp, afresh, malformed, open_chunk, unpack};
 use super::{Claim, Position, Refusal};
 use crate::row::addition::add_terms;
 use crate::{Error, Result};
@@ -131,8 +131,14 @@ impl<'c> Cursor<'c> {
 
     /// Fetches some more of the stream, and says whether there was any.
     pub async fn fill(&mut self) -> Result<Result<bool, Refusal>> {
-        let (feed, before) = match self.claim.look().await? {
-            (feed, Ok(_)) => (feed, self.unread.len()),
+        let before = self.unread.len();
+        afresh(async || self.fetch(before).await).await
+    }
+
+    /// Goes on with a fill that began with so many unread bytes.
+    async fn fetch(&mut self, before: usize) -> Result<Result<bool, Refusal>> {
+        let feed = match self.claim.look().await? {
+            (feed, Ok(_)) => feed,
             (_, Err(refusal)) => return Ok(Err(refusal)),
         };
         let mut chunks = feed.chunks(self.fetched());

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use baton_host::{planted, sleep, timeout};
 use baton_model::{Level, LifeId, Timestamp};
-use baton_tree::Tree;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::Notify;
 
+use super::notebooks::Notebooks;
+use super::setbacks::Sacrifices;
 use super::{Loss, Position};
 use crate::database::NodeState;
 use crate::peers::Message;
@@ -25,8 +26,10 @@ const LONGEST_STALL: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Duties {
-    /// This life's tree of notes.
-    pub(super) notes: OnceCell<Tree>,
+    pub(super) notebooks: Notebooks,
+    pub(super) sacrifices: Mutex<Sacrifices>,
+    /// The time of the last round that this life knows to be durable.
+    sealed: Mutex<Timestamp>,
     /// The end of the stream, as far as this life knows.
     pub(super) end: Watched<Position>,
     /// No chunk that ends by here is left.
@@ -35,6 +38,7 @@ pub(crate) struct Duties {
     is_sealer: Watched<bool>,
     head_may_differ: Notify,
     has_own_notes: Notify,
+    notes_may_be_spent: Notify,
     round_is_wanted: Notify,
 }
 
@@ -84,16 +88,21 @@ impl NodeState {
         }
     }
 
-    /// Follows the head: holds the horizon there, wakes readers, and removes the notes that are sealed.
+    /// Follows the head: holds the horizon there, and wakes readers.
     pub(crate) async fn follow_feed(self: &Arc<Self>) -> Result<()> {
-        let mut told = None;
+        let (mut told, mut failing_since) = (None, None);
         loop {
-            match self.follow_head().await {
+            let outcome = self.follow_head().await;
+            failing_since = failing_since.filter(|_| outcome.is_err());
+            match outcome {
                 Ok(true) => {
                     // A life that has just joined may have looked before the feed was on.
                     let view = Some(self.life.view().number);
                     if std::mem::replace(&mut told, view) != view {
                         self.announce_round();
+                    }
+                    if self.forest().lacks_room() {
+                        self.carry_on(Box::pin(self.make_room_for_feed(0)).await)?;
                     }
                     let _or_silence =
                         timeout(IDLE_PERIOD, self.feed.head_may_differ.notified()).await;
@@ -104,11 +113,14 @@ impl NodeState {
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "could not follow the change feed");
+                    let since = failing_since.get_or_insert_with(|| {
+                        tracing::warn!(%error, "could not follow the change feed");
+                        baton_host::now()
+                    });
                     // Damage must not keep every old row version. A round notices if it has lost one.
-                    self.pipeline.pin_horizon(None);
-                    let woken = self.feed.head_may_differ.notified();
-                    let _or_silence = timeout(LONGEST_STALL, woken).await;
+                    if since.elapsed() > LONGEST_STALL || self.is_of_a_lost_block(&error).await {
+                        self.pipeline.pin_horizon(None);
+                    }
                     sleep(IDLE_PERIOD).await;
                 }
             }
@@ -131,34 +143,63 @@ impl NodeState {
         self.feed.is_sealer.update(|is_sealer| *is_sealer = is_on && self.sealer() == self.id);
         if let Some(head) = head {
             self.feed.end.update(|end| *end = head.end);
-            if let Some(&tree) = self.feed.notes.get() {
-                self.remove_notes(tree, head.sealed).await?;
-            }
+            *self.feed.sealed.lock() = head.sealed;
+            self.feed.notes_may_be_spent.notify_one();
         }
         Ok(is_on)
     }
 
+    /// Removes this life's notes that are sealed, and the trees of notes that are spent.
+    pub(crate) async fn tend_notes(self: &Arc<Self>) -> Result<()> {
+        let (mut swept, mut has_failed) = (None, false);
+        loop {
+            self.feed.notes_may_be_spent.notified().await;
+            let (sealed, view) = (*self.feed.sealed.lock(), Some(self.life.view().number));
+            let mut outcome = self.remove_own_notes(sealed).await;
+            if swept != view && self.sealer() == self.id || self.feed.notebooks.are_any_closed() {
+                match Box::pin(self.disown_spent_notes()).await {
+                    Ok(trees) => {
+                        trees.into_iter().for_each(|tree| self.sweeper.check_tree(tree));
+                        swept = view;
+                    }
+                    Err(error) => outcome = Err(error),
+                }
+            }
+            let is_news = !std::mem::replace(&mut has_failed, outcome.is_err());
+            if has_failed {
+                self.carry_on(outcome.or_else(|it| if is_news { Err(it) } else { Ok(()) }))?;
+                sleep(IDLE_PERIOD).await;
+                self.feed.notes_may_be_spent.notify_one();
+            }
+        }
+    }
+
     pub(crate) async fn keep_sealing(self: &Arc<Self>) -> Result<()> {
-        let (database, mut failing_since) = (Database(self.clone()), None);
+        // What was sealed when a round first failed there, and when that was.
+        let (database, mut stall) = (Database(self.clone()), None);
         loop {
             database.until_keeper_of_feed().await;
             let began = baton_host::now();
             match database.seal_and(async |_| Ok(())).await {
                 Ok(()) => {
-                    failing_since = None;
                     baton_host::sleep_until(began + ROUND_SPACING).await;
                     let _or_silence =
                         timeout(IDLE_PERIOD, self.feed.round_is_wanted.notified()).await;
                 }
                 Err(Error::Evicted) => return Err(Error::Evicted),
                 Err(error) => {
-                    if failing_since.is_none() {
+                    let sealed = *self.feed.sealed.lock();
+                    stall.take_if(|(at, _)| *at != sealed);
+                    let (_, since) = stall.get_or_insert_with(|| {
                         tracing::warn!(%error, "could not add to the change feed");
+                        (sealed, baton_host::now())
+                    });
+                    if since.elapsed() > LONGEST_STALL {
+                        self.carry_on(database.lose_all_slots(sealed, Loss::Stall).await)?;
                     }
-                    if failing_since.get_or_insert(began).elapsed() > LONGEST_STALL {
-                        self.carry_on(database.lose_all_slots(None, Loss::Stall).await)?;
-                    }
-                    sleep(PAUSE_AFTER_FAILURE).await;
+                    // Each try at a full or failing disk may be long, and uses its last room.
+                    let is_disks = matches!(error, Error::DiskFull | Error::Damaged(_));
+                    sleep(if is_disks { IDLE_PERIOD } else { PAUSE_AFTER_FAILURE }).await;
                 }
             }
         }

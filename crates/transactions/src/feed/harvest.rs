@@ -91,7 +91,8 @@ impl NodeState {
         self.until_open().await;
         let Reaping { tree, after, until, most_bytes } = reaping;
         let (statement, mut harvest) = (self.own_statement(), Harvest::empty(until));
-        let (size, mut bytes) = (|note: &Note| 2 * size_of::<Note>() + note.end.len(), 0);
+        // Pieces take no memory here, but they take the round's time, in which others wait for the head.
+        let (size, mut bytes) = (|note: &Note| 2 * size_of::<Note>() + note.length() as usize, 0);
         let mut covers = note::covers(&statement, tree, until);
         while let Some(entry) = covers.next().await? {
             let committed = entry.committed.ok_or_else(note::malformed)?;

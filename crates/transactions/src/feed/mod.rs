@@ -15,21 +15,31 @@
 //! 6. The position that [`Database::seal_feed`](crate::Database::seal_feed) gives covers every acknowledged commit.
 //! 7. A new slot's position and its snapshot are those of one round.
 //! 8. An addition comes with its row as the commits before it had left that, and its row's tree lasts until then.
+//! 9. A slot is lost only on proof of a gap, if that frees room which is lacking, or past a documented bound.
+//! 10. No position is used twice. A new slot begins past all earlier ones, and a copy's feed apart from its original's.
 //!
 //! - `note`: how a transaction collects its records, and how they are stored.
+//! - `notebooks`: the trees that hold the notes.
 //! - `store`: the feed's tree, with its head and the stream.
 //! - `round`: sealing.
+//! - `setbacks`: what a failed round or a full disk costs.
 //! - `harvest`: how a round collects its notes.
 //! - `sums`: how a round finds the rows of additions.
 //! - `slots`: making, holding, advancing and losing slots.
 //! - `cursor`: reading the stream.
+//! - `erasing`: what a purge wipes.
+//! - `salvage`: what is saved of a damaged stream.
 //! - `duties`: what each life does in the background. While the feed is off, that is nothing.
 
 mod cursor;
 mod duties;
+mod erasing;
 mod harvest;
 mod note;
+mod notebooks;
 mod round;
+mod salvage;
+mod setbacks;
 mod slots;
 mod store;
 mod sums;

@@ -17,6 +17,7 @@ use baton_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::notebooks::Notebook;
 use crate::database::NodeState;
 use crate::row::fit::max_inline;
 use crate::{Addition, Direction, Entry, Error, Result, Scan, Sight, Statement, Transaction, Xid};
@@ -36,6 +37,8 @@ pub(super) const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Default)]
 pub(crate) struct Draft {
+    /// Where its pieces are, once it has any.
+    notebook: Option<Notebook>,
     /// How many bytes have been written as pieces.
     stored: u64,
     rest: Vec<u8>,
@@ -142,6 +145,10 @@ impl Note {
         let (cover, end) = postcard::take_from_bytes(entry.value).map_err(|_| malformed())?;
         let committed = entry.committed.ok_or_else(malformed)?;
         Ok(Self { tree, xid, committed, cover, end: Bytes::copy_from_slice(end) })
+    }
+
+    pub fn length(&self) -> u64 {
+        self.cover.stored + self.end.len() as u64
     }
 
     pub fn parts(&self, statement: &Statement) -> Parts {
@@ -265,9 +272,20 @@ impl Transaction {
         }
     }
 
+    async fn notebook(&self) -> Result<Notebook> {
+        if let Some(used) = self.0.note.borrow().as_ref().and_then(|it| it.notebook.clone()) {
+            return Ok(used);
+        }
+        self.node().own_notes().await
+    }
+
+    async fn put_in(&self, notebook: &Notebook, key: &[u8], value: &[u8]) -> Result<()> {
+        self.node().check_notebook(**notebook, self.put(**notebook, key, value).await).await
+    }
+
     /// The draft changes only at the end, since a rollback removes the pieces of a call that fails.
     async fn store_rest(&self) -> Result<()> {
-        let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
+        let (notebook, xid) = (self.notebook().await?, self.xid()?);
         let (room, _need) = (
             max_inline(self.node().forest().limits()),
             self.declare_need_of_note(self.extent_of_note().length < KEPT_BYTES as u64),
@@ -278,11 +296,11 @@ impl Transaction {
                 Some((piece_key(xid, draft.stored + start as u64), piece.to_vec()))
             });
             let Some((key, piece)) = piece else { break };
-            self.put(tree, &key, &piece).await?;
+            self.put_in(&notebook, &key, &piece).await?;
         }
         if let Some(draft) = &mut *self.0.note.borrow_mut() {
             draft.stored = draft.length();
-            draft.rest = Vec::new();
+            (draft.notebook, draft.rest) = (Some(notebook), Vec::new());
         }
         Ok(())
     }
@@ -301,7 +319,7 @@ impl Transaction {
         let kept = (length - stored) as usize;
         if draft.stored > stored {
             baton_host::rare!("feed: a rollback takes pieces of a note back");
-            let (tree, xid) = (self.node().own_notes().await?, self.xid()?);
+            let (tree, xid) = (**draft.notebook.as_ref().ok_or_else(malformed)?, self.xid()?);
             (draft.stored, draft.rest) = (stored, Vec::new());
             while draft.rest.len() < kept {
                 let key = piece_key(xid, draft.length());
@@ -315,14 +333,14 @@ impl Transaction {
         Ok(())
     }
 
-    /// Call it once, before the commit's timestamp is asked for.
-    pub(crate) async fn finish_note(&self) -> Result<()> {
+    /// Call it once, before the commit's timestamp is asked for. Keep the result until the commit is over.
+    pub(crate) async fn finish_note(&self) -> Result<Notebook> {
         let node = self.node();
         let Extent { stored, length } = self.extent_of_note();
         if (length - stored) as usize + MOST_COVER_BYTES > max_inline(node.forest().limits()) {
             self.store_rest().await?;
         }
-        let tree = node.own_notes().await?;
+        let notebook = self.notebook().await?;
         let Draft { stored, rest, database, has_additions, .. } =
             *self.0.note.take().unwrap_or_default();
         let mut value = Vec::with_capacity(MOST_COVER_BYTES + rest.len());
@@ -333,12 +351,12 @@ impl Transaction {
         key[1..9].copy_from_slice(&node.pipeline.latest().0.to_be_bytes());
         key[9..].copy_from_slice(&self.xid()?.0.to_be_bytes());
         let _need = self.declare_need_of_note(true);
-        self.put(tree, &key, &value).await
+        self.put_in(&notebook, &key, &value).await.map(|()| notebook)
     }
 }
 
 impl NodeState {
-    /// Removes this life's notes that had committed by `sealed`. The round
+    /// Removes a tree's notes that had committed by `sealed`. The round
     /// that sealed them must be durable.
     pub(super) async fn remove_notes(
         self: &Arc<Self>,

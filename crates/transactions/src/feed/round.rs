@@ -1,17 +1,23 @@
 //! A round, which is one ordinary transaction under the lock of the feed's head. Any node may make one.
 
-use baton_host::{planted, rare};
+use std::time::Duration;
 
-use super::harvest::Harvest;
+use baton_host::{planted, rare};
+use baton_model::{LifeId, Timestamp};
+use baton_tree::Tree;
+
 use super::note::{self, Mark, Note, Part};
-use super::store::{COMMIT_BYTES, Feed, Stamp};
+use super::setbacks::Setback;
+use super::store::{COMMIT_BYTES, Feed, Stamp, afresh};
 use super::sums::Runs;
 use super::{Loss, Position, Stage};
 use crate::errands::receipts::commit;
-use crate::{Database, Error, Isolation, Need, Result};
+use crate::{Database, Isolation, Need, Result};
 
 /// Consumers take lower numbers for PostgreSQL's special IDs.
 const FIRST_NUMBER: u32 = 3;
+/// A time in the stream that is further ahead came from a wild clock, which has been corrected.
+const MAX_LEAD: Duration = Duration::from_secs(3600);
 
 impl Feed {
     /// Whether lives have been skipped since the last round, and whether the database has got a new ID. Two mirrors
@@ -29,11 +35,18 @@ impl Feed {
         self.breaks().contains(&true)
     }
 
-    /// Says whether the stream has come up to the snapshot.
-    async fn seal(&mut self, dead: impl Fn(baton_model::LifeId) -> bool) -> Result<bool> {
-        let (now, trees) = (self.statement.snapshot().await?, self.trees_of_notes().await?);
-        let mut harvest = Harvest::empty(now);
-        let identity = self.transaction().node().life.database();
+    /// None while no slot would get their notes.
+    pub(super) async fn notes_to_harvest(&self) -> Result<Vec<(LifeId, Tree)>> {
+        if self.slots().await?.iter().all(|slot| slot.stage != Stage::Ready) {
+            return Ok(Vec::new());
+        } else if self.transaction().node().horizon.get() > self.head.sealed {
+            rare!("feed: the horizon has passed the last round");
+        }
+        self.trees_of_notes().await
+    }
+
+    /// Makes a leap if one is due, and returns the trees whose notes are to be sealed.
+    async fn begin_round(&mut self) -> Result<Vec<(LifeId, Tree)>> {
         let is_restored = self.breaks() == [true; 2];
         if is_restored {
             self.lose_all(Loss::Restore).await?;
@@ -43,13 +56,25 @@ impl Feed {
             let leap = self.leap().await?;
             self.put_slots_in_doubt(leap).await?;
         }
-        if !is_restored && self.slots().await?.iter().any(|slot| slot.stage == Stage::Ready) {
-            if self.transaction().node().horizon.get() > self.head.sealed {
-                rare!("feed: the horizon has passed the last round");
-            }
-            harvest = self.transaction().node().harvest(&trees, (self.head.sealed, now)).await?;
+        let life = self.transaction().node().life.clone();
+        self.head.identity = life.database();
+        self.head.last_life = self.head.last_life.max(life.view().last_life);
+        if self.head.time > life.storage().time().read().after(MAX_LEAD).0 / 1000 {
+            self.head.time = 0;
         }
+        if is_restored { Ok(Vec::new()) } else { self.notes_to_harvest().await }
+    }
+
+    /// Appends the notes that had committed by `now`, or the first of them. It counts their bytes beforehand.
+    async fn seal(
+        &mut self,
+        trees: &[(LifeId, Tree)],
+        now: Timestamp,
+        bytes: &mut u64,
+    ) -> Result<()> {
+        let harvest = self.transaction().node().harvest(trees, (self.head.sealed, now)).await?;
         let mut notes = Vec::from_iter(harvest.notes.into_values());
+        *bytes = notes.iter().map(Note::length).sum();
         if planted!("feed-sealed-in-order-of-ids") {
             notes.sort_by_key(|note| note.xid);
         }
@@ -57,14 +82,11 @@ impl Feed {
         while !rest.is_empty() {
             rest = &rest[self.append_some(rest).await?..];
         }
-        for (life, tree) in trees.into_iter().filter(|it| dead(it.0) && harvest.until == now) {
-            rare!("feed: a dead life's notes are all sealed");
-            self.drop_notes(life, tree).await?;
+        if harvest.until < now {
+            rare!("feed: a round leaves notes to the next");
         }
-        (self.head.sealed, self.head.identity) = (harvest.until, identity);
-        self.head.last_life =
-            self.head.last_life.max(self.transaction().node().life.view().last_life);
-        self.save().await.map(|()| harvest.until == now)
+        self.head.sealed = harvest.until;
+        self.store_chunk().await
     }
 
     /// Returns how many of the notes it has appended.
@@ -78,7 +100,7 @@ impl Feed {
         // A transaction's stamp says where it ends, so each sum is made once ahead, for its length.
         let mut trials = rows.clone();
         for note in &notes[..count] {
-            let mut length = note.cover.stored + note.end.len() as u64;
+            let mut length = note.length();
             if note.cover.has_additions {
                 let mut parts = note.parts(&self.statement);
                 while let Some(part) = parts.next().await? {
@@ -125,61 +147,66 @@ impl Feed {
 }
 
 impl Database {
-    /// Brings the stream up to a snapshot that is taken now, and does `then` in the same transaction.
+    /// Brings the stream up to a snapshot that is taken now, and does `then` in the last round's transaction.
     pub(super) async fn seal_and<T>(
         &self,
-        mut then: impl AsyncFnMut(&Feed) -> Result<T>,
+        mut then: impl AsyncFnMut(&mut Feed) -> Result<T>,
     ) -> Result<T> {
+        let (mut goal, mut gap_at) = (None, None);
         loop {
-            let transaction = self.connect().begin(Isolation::ReadCommitted);
-            // It moves only what has been written already, and lets that be freed.
-            let _need = transaction.connection().declare_need(Need::Vital);
-            // A life that this view fences has made its last commit before the snapshot.
-            let view = self.0.life.view();
-            let mut feed = transaction.lock_feed().await?;
-            let before = feed.head;
-            let done = match feed.seal(|life| view.fences(life)).await {
-                Ok(true) => Some(then(&feed).await?),
-                Ok(false) => None,
-                Err(gap @ (Error::SnapshotTooOld | Error::Damaged(_) | Error::TreeDropped)) => {
-                    transaction.rollback();
-                    tracing::warn!(cause = %gap, "the change feed has a gap");
-                    self.lose_all_slots(Some(before.sealed), Loss::Gap).await?;
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
-            commit(&feed.statement).await?;
-            self.0.announce_round();
-            if let Some(done) = done {
+            if let Some(done) =
+                afresh(async || Box::pin(self.round(&mut goal, &mut gap_at, &mut then)).await)
+                    .await?
+            {
                 return Ok(done);
             }
         }
     }
 
-    /// Returns once no round will read a tree whose drop has committed (rule 8).
-    pub(crate) async fn seal_before_drop(&self) -> Result<()> {
-        if planted!("feed-rule-8-tree-is-dropped-early") {
-            return Ok(());
+    /// `None` if it takes another to reach the `goal`, which is the first one's snapshot.
+    async fn round<T>(
+        &self,
+        goal: &mut Option<Timestamp>,
+        gap_at: &mut Option<Timestamp>,
+        then: &mut impl AsyncFnMut(&mut Feed) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let transaction = self.connect().begin(Isolation::ReadCommitted);
+        // It moves only what has been written already, and lets that be freed.
+        let _need = transaction.connection().declare_need(Need::Vital);
+        let mut feed = transaction.lock_feed().await?;
+        let (before, now, mut bytes) = (feed.head.sealed, feed.statement.snapshot().await?, 0);
+        let (goal, trees) = (*goal.get_or_insert(now), feed.begin_round().await?);
+        if let Err(error) = feed.seal(&trees, now, &mut bytes).await {
+            transaction.rollback();
+            match self.0.setback(&error).await {
+                Setback::Gap if gap_at.replace(before) != Some(before) => {
+                    tracing::warn!(cause = %error, "the change feed has a gap");
+                    return self.lose_all_slots(before, Loss::Gap).await.map(|()| None);
+                }
+                Setback::NoRoom => self.0.make_room_for_feed(bytes).await?,
+                Setback::Gap | Setback::Later => {}
+            }
+            return Err(error);
         }
-        match self.seal_feed().await {
-            Err(passing @ (Error::Evicted | Error::DiskFull | Error::Outage)) => Err(passing),
-            // A damaged feed must not keep the tree. A round that needs it loses the slots.
-            _ => Ok(()),
-        }
+        let done = if feed.head.sealed >= goal { Some(then(&mut feed).await?) } else { None };
+        feed.save().await?;
+        commit(&feed.statement).await?;
+        self.0.announce_round();
+        Ok(done)
     }
 
     /// The end of the stream, once that has every transaction which has been acknowledged so far (rule 6).
     pub async fn seal_feed(&self) -> Result<Position> {
         let transaction = self.connect().begin(Isolation::ReadCommitted);
-        match transaction.feed().await?.map(|feed| feed.head) {
-            Some(head) if head.is_on && !planted!("feed-rule-6-position-is-stale") => {
+        let feed = transaction.feed().await?;
+        match feed.map(|feed| (feed.head.is_on || feed.may_have_gone_back(), feed.end())) {
+            Some((true, _)) if !planted!("feed-rule-6-position-is-stale") => {
                 drop(transaction);
                 self.seal_and(async |feed| Ok(feed.end())).await
             }
-            head => {
+            known => {
                 transaction.connection().confirm().await?;
-                Ok(head.map_or(super::store::FIRST_POSITION, |head| head.end))
+                Ok(known.map_or_else(|| self.0.position_without_feed(), |(_, end)| end))
             }
         }
     }

@@ -10,7 +10,7 @@ use baton_host::{planted, rare};
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::store::{COMMIT_BYTES, Feed, LATEST, SLOTS, decode, encode, malformed};
+use super::store::{COMMIT_BYTES, Feed, LATEST, SLOTS, afresh, decode, encode, malformed};
 use super::{Cursor, Position};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::Writer;
@@ -19,8 +19,6 @@ use crate::{Database, Found, Isolation, Need, Result, Sight, Statement, Transact
 
 /// Each round reads them all.
 const MAX_SLOTS: usize = 256;
-/// A full disk costs only a slot that is this far behind.
-const WORTH_FREEING: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
@@ -157,7 +155,12 @@ impl Feed {
     }
 
     /// Marks a slot as lost, unless `is_due` no longer holds under its lock.
-    async fn lose(&self, name: &str, loss: Loss, is_due: impl Fn(&Slot) -> bool) -> Result<()> {
+    pub(super) async fn lose(
+        &self,
+        name: &str,
+        loss: Loss,
+        is_due: impl Fn(&Slot) -> bool,
+    ) -> Result<()> {
         if let Some(slot) = self.lock_slot(name).await?
             && slot.stage == Stage::Ready
             && is_due(&slot)
@@ -175,9 +178,9 @@ impl Feed {
         Ok(())
     }
 
-    pub(super) async fn lose_unread(&self) -> Result<()> {
+    pub(super) async fn lose_those_before(&self, position: Position) -> Result<()> {
         for slot in self.slots().await? {
-            self.lose(&slot.name, Loss::Gap, |it| it.confirmed < self.end()).await?;
+            self.lose(&slot.name, Loss::Gap, |it| it.confirmed < position).await?;
         }
         Ok(())
     }
@@ -196,34 +199,36 @@ impl Feed {
         Ok(())
     }
 
-    /// Drops the slots that nobody can use again, loses those that are too far behind, and frees what no other
-    /// needs. `limit` says how far each database's may lag, or `None` if that is gone. The feed must be locked.
-    /// False if there is more to free.
-    pub async fn retain(&self, limit: impl Fn(u32) -> Option<u64>) -> Result<bool> {
-        let (slots, end) = (self.slots().await?, self.end());
-        let ready = || slots.iter().filter(|slot| slot.stage == Stage::Ready);
-        let slowest = ready().map(|slot| slot.confirmed).min().unwrap_or(end);
-        let is_full = self.transaction().connection().database().lacks_room();
-        for slot in &slots {
+    /// The position from which some slot needs the stream.
+    pub(super) fn slowest(&self, slots: &[Slot]) -> Position {
+        let ready = slots.iter().filter(|slot| slot.stage == Stage::Ready);
+        ready.map(|slot| slot.confirmed).min().unwrap_or(self.end())
+    }
+
+    /// Drops the slots that nobody can use again, and loses those that are too far behind. `limit` says how far each
+    /// database's may lag, or `None` if that is gone. The feed must be locked.
+    pub async fn retain(&self, limit: impl Fn(u32) -> Option<u64>) -> Result<()> {
+        for slot in self.slots().await? {
             let is_tied = slot.is_temporary || slot.stage == Stage::Reserved;
-            let lags_by = |most: u64| move |it: &Slot| it.lag(end) > most;
-            let is_orphan = is_tied && self.user_of(slot).await?.is_none();
+            let is_orphan = is_tied && self.user_of(&slot).await?.is_none();
             let Some(most) = limit(slot.database).filter(|_| !is_orphan) else {
-                if self.lock_slot(&slot.name).await?.as_ref() == Some(slot) {
+                if self.lock_slot(&slot.name).await?.as_ref() == Some(&slot) {
                     rare!("feed: a slot goes with its claim");
                     self.transaction().delete(self.tree, &key(&slot.name)).await?;
                 }
                 continue;
             };
-            let (loss, most) = match is_full && slot.confirmed == slowest && most > WORTH_FREEING {
-                true => (Loss::FullDisk, WORTH_FREEING),
-                false => (Loss::Lag, most),
-            };
-            if slot.stage == Stage::Ready && lags_by(most)(slot) {
-                self.lose(&slot.name, loss, lags_by(most)).await?;
+            let is_due = |it: &Slot| it.lag(self.end()) > most;
+            if slot.stage == Stage::Ready && is_due(&slot) {
+                self.lose(&slot.name, Loss::Lag, is_due).await?;
             }
         }
-        self.free_before(slowest).await
+        Ok(())
+    }
+
+    /// Frees some of what no slot needs. The feed must be locked. False if there is more.
+    pub async fn free(&self) -> Result<bool> {
+        self.free_before(self.slowest(&self.slots().await?)).await
     }
 
     /// Turns the feed off, which must be locked, and have no slots and no writers.
@@ -244,11 +249,11 @@ impl Database {
     }
 
     /// Unless a round has been made since the one at `sealed`.
-    pub(super) async fn lose_all_slots(&self, sealed: Option<Timestamp>, loss: Loss) -> Result<()> {
+    pub(super) async fn lose_all_slots(&self, sealed: Timestamp, loss: Loss) -> Result<()> {
         let transaction = self.own_transaction();
         let _need = transaction.connection().declare_need(Need::Vital);
         let feed = transaction.lock_feed().await?;
-        if sealed.is_none_or(|sealed| sealed == feed.head.sealed) {
+        if sealed == feed.head.sealed {
             feed.lose_all(loss).await?;
         }
         commit(&feed.statement).await
@@ -367,11 +372,12 @@ impl Claim {
     /// Gives a reserved slot its position. From there on, the stream has just the transactions that the statement
     /// doesn't show (rule 7). Every transaction that may yet commit must be recording its changes by now.
     pub async fn start(&self) -> Result<Result<(Position, Statement), Refusal>> {
-        let start = async |feed: &Feed| {
+        let start = async |feed: &mut Feed| {
             let slot = feed.lock_slot(&self.name).await?;
             let Some(slot) = slot.filter(|slot| slot.holder.0 == self.writer.xid) else {
                 return Ok(Err(Refusal::Absent));
             };
+            feed.step().await?;
             feed.put_slot(&Slot { stage: Stage::Ready, confirmed: feed.end(), ..slot }).await?;
             let reader = self.database.connect().begin(Isolation::RepeatableRead);
             if !planted!("feed-rule-7-snapshot-is-later") {
@@ -417,6 +423,10 @@ impl Claim {
 
     /// Reads on from the higher of this position and the slot's (rule 4).
     pub async fn read_from(&self, position: Position) -> Result<Result<Cursor<'_>, Refusal>> {
+        afresh(async || self.open_cursor(position).await).await
+    }
+
+    async fn open_cursor(&self, position: Position) -> Result<Result<Cursor<'_>, Refusal>> {
         let (feed, slot) = self.look().await?;
         match slot {
             Ok(slot) if slot.is_refuted_by(position) => {

@@ -8,13 +8,13 @@
 //! | 3, a position | The chunk of the stream that ends there: a [`Label`], and its bytes in zstd |
 //!
 //! In the stream, a transaction is its [`Stamp`], its note, and eight bytes that stand for its commit. A leap is the
-//! stamp of a very long transaction of no database, whose other bytes are not stored.
+//! stamp of a very long transaction of no database, whose other bytes are not stored. An empty one comes before each new
+//! slot's position.
 
 use std::ops::{Bound, Range};
-use std::sync::Arc;
 
 use baton_model::{LifeId, Timestamp};
-use baton_tree::{Lost, Tree};
+use baton_tree::Tree;
 use bytes::{Buf, BufMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,22 +22,22 @@ use serde::{Deserialize, Serialize};
 use super::Position;
 use crate::database::NodeState;
 use crate::database::system::ROOT;
-use crate::errands::receipts::commit;
 use crate::{
-    Approach, Direction, Error, Found, Inserted, Need, Result, RowLock, Scan, Sight, Statement,
+    Approach, Direction, Error, Found, Inserted, Result, RowLock, Scan, Sight, Statement,
     Transaction, Wait,
 };
 
-const POINTER: &[u8] = b"z";
+pub(super) const POINTER: &[u8] = b"z";
 const HEAD: &[u8] = &[0];
 pub(super) const SLOTS: u8 = 1;
-const TREES: u8 = 2;
-const CHUNKS: u8 = 3;
+pub(super) const TREES: u8 = 2;
+pub(super) const CHUNKS: u8 = 3;
 /// Consumers take zero for no position.
-pub(super) const FIRST_POSITION: Position = 1 << 24;
+const FIRST_POSITION: Position = 1 << 24;
 /// Consumers may have seen commits that the database has lost, so their positions are never used again. A leap is
 /// up to twice this long by chance, since an earlier one from the same place may have been lost too.
 const LEAP: Position = 1 << 44;
+const MOST_REPEATS: u32 = 8;
 const CHUNK_BYTES: usize = 128 << 10;
 const CHUNKS_FREED_AT_ONCE: usize = 2048;
 pub(super) const COMMIT_BYTES: usize = 8;
@@ -66,7 +66,7 @@ pub struct Stamp {
     pub database: u32,
     /// A running count, which wraps.
     pub number: u32,
-    /// In microseconds of Unix time. It never falls.
+    /// In microseconds of Unix time. It falls only with the cluster's time.
     pub time: i64,
 }
 
@@ -128,8 +128,19 @@ fn chunk_key(end: Position) -> Vec<u8> {
     [&[CHUNKS][..], &end.to_be_bytes()].concat()
 }
 
-fn tree_key(life: LifeId, tree: Tree) -> Vec<u8> {
-    [&[TREES][..], &life.0.to_be_bytes(), &tree.id.0.to_be_bytes()].concat()
+fn draw_leap() -> Position {
+    LEAP + baton_host::random_u64() % LEAP
+}
+
+/// Repeats a reading of the feed's tree whose snapshot a purge has made too old.
+pub(super) async fn afresh<T>(mut read: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let mut tries = 0;
+    loop {
+        match read().await {
+            Err(Error::SnapshotTooOld) if tries < MOST_REPEATS => tries += 1,
+            outcome => return outcome,
+        }
+    }
 }
 
 /// A chunk's label, and its bytes as they are stored.
@@ -137,26 +148,43 @@ pub(super) fn open_chunk(value: &[u8]) -> Result<(Label, &[u8])> {
     postcard::take_from_bytes(value).map_err(|_| malformed())
 }
 
+pub(super) fn pack(label: Label, bytes: &[u8]) -> Result<Vec<u8>> {
+    let mut value = encode(&label);
+    value.extend(zstd::bulk::compress(bytes, 1).map_err(|_| Error::OutOfMemory)?);
+    Ok(value)
+}
+
 pub(super) fn unpack(packed: &[u8]) -> Result<Vec<u8>> {
     zstd::bulk::decompress(packed, CHUNK_BYTES).map_err(|_| malformed())
 }
 
 impl Transaction {
+    /// The tree that a row names. Its root may have moved since that was written.
+    pub(super) async fn tree_in(&self, row: &[u8]) -> Result<Tree> {
+        Ok(Box::pin(self.node().forest().settle(decode(row)?)).await?)
+    }
+
     pub(super) async fn feed_tree(&self) -> Result<Option<Tree>> {
-        let pointer = self.statement().get(ROOT, POINTER, Sight::Latest).await?;
-        pointer.map(|row| decode(&row.value)).transpose()
+        match self.statement().get(ROOT, POINTER, Sight::Latest).await? {
+            Some(row) => self.tree_in(&row.value).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// The feed as of now. `None` if there has never been a slot.
     pub async fn feed(&self) -> Result<Option<Feed>> {
-        while let Some(tree) = self.feed_tree().await? {
-            let statement = self.fresh_statement().await?;
-            if let Some(head) = statement.get(tree, HEAD, Sight::Snapshot).await? {
-                return Ok(Some(Feed { statement, tree, head: decode(&head.value)?, chunk: None }));
+        let read = async || {
+            while let Some(tree) = self.feed_tree().await? {
+                let statement = self.fresh_statement().await?;
+                if let Some(head) = statement.get(tree, HEAD, Sight::Snapshot).await? {
+                    let head = decode(&head.value)?;
+                    return Ok(Some(Feed { statement, tree, head, chunk: None }));
+                }
+                self.require_other_feed_than(tree).await?;
             }
-            self.require_other_feed_than(tree).await?;
-        }
-        Ok(None)
+            Ok(None)
+        };
+        afresh(read).await
     }
 
     /// A tree has no head only once it has been replaced.
@@ -165,9 +193,9 @@ impl Transaction {
     }
 
     /// The feed's tree, which a shared lock keeps from being replaced.
-    async fn lock_feed_tree(&self, lock: RowLock) -> Result<Tree> {
+    pub(super) async fn lock_feed_tree(&self, lock: RowLock) -> Result<Tree> {
         match self.statement().lock(ROOT, POINTER, Approach { lock, ..LATEST }).await? {
-            Found::Row(row) => decode(&row.value),
+            Found::Row(row) => self.tree_in(&row.value).await,
             _ => Err(malformed()),
         }
     }
@@ -191,7 +219,8 @@ impl Transaction {
         if self.statement().insert(ROOT, POINTER, &encode(&tree)).await? != Inserted::Done {
             return self.drop_tree(tree).await;
         }
-        let (sealed, end, life) = (Timestamp(0), FIRST_POSITION, &self.node().life);
+        let (sealed, end, life) =
+            (Timestamp(0), self.node().draw_first_position(), &self.node().life);
         let (last_life, identity) = (life.view().last_life, life.database());
         let head = Head { is_on: false, sealed, end, number: 0, time: 0, last_life, identity };
         self.put(tree, HEAD, &encode(&head)).await
@@ -199,49 +228,19 @@ impl Transaction {
 }
 
 impl NodeState {
-    /// Gives up the stream if it has a lost block, and with it the slots that have yet to read any of it. All else
-    /// moves to a new tree, so it must be readable.
-    pub(crate) async fn drop_lost_stream(self: &Arc<Self>, lost: &Lost) -> Result<()> {
-        let statement = self.own_statement();
-        let transaction = statement.transaction();
-        let Some(old) = transaction.feed_tree().await? else { return Ok(()) };
-        if !self.forest().has_any(old, lost).await?
-            || transaction.lock_feed_tree(RowLock::Update).await? != old
-        {
-            return Ok(());
-        }
-        let (feed, new) = (transaction.lock_feed().await?, transaction.create_system_tree().await?);
-        feed.lose_unread().await?;
-        let (to, all) = (Bound::Excluded(vec![CHUNKS]), Bound::Unbounded);
-        let mut rows = feed.statement.scan(old, all, to, Direction::Forward, Sight::Snapshot);
-        while let Some(row) = rows.next().await? {
-            // Whoever waits for a row must not go on with the old one.
-            if let Found::Row(last) = transaction.statement().lock(old, row.key, LATEST).await? {
-                transaction.put(new, row.key, &last.value).await?;
-                transaction.delete(old, row.key).await?;
-            }
-        }
-        transaction.put(ROOT, POINTER, &encode(&new)).await?;
-        transaction.drop_tree(old).await?;
-        tracing::warn!("the change feed's stream is damaged, and is given up");
-        commit(&statement).await
+    /// Where the stream stands while there has never been a slot. It is past all positions from before a restore or an
+    /// override, since those skip 2^16 lives or more.
+    pub(super) fn position_without_feed(&self) -> Position {
+        let last_life = self.life.view().last_life;
+        let lives = if last_life.may_follow_a_skip() { last_life.0.into() } else { 0 };
+        FIRST_POSITION + lives * ((2 * LEAP) >> 16)
     }
 
-    /// This life's tree of notes. With one for all lives, they would take turns with its few leaves.
-    pub(super) async fn own_notes(self: &Arc<Self>) -> Result<Tree> {
-        let plant = async {
-            let statement = self.own_statement();
-            let transaction = statement.transaction();
-            let _need = transaction.connection().declare_need(Need::Vital);
-            let feed = transaction.lock_feed_tree(RowLock::Share).await?;
-            let tree = transaction.create_system_tree().await?;
-            transaction.put(feed, &tree_key(self.id, tree), &encode(&tree)).await?;
-            commit(&statement).await.map(|()| tree)
-        };
-        match self.feed.notes.get() {
-            Some(tree) => Ok(*tree),
-            None => Box::pin(self.feed.notes.get_or_try_init(|| plant)).await.copied(),
-        }
+    /// Once a life has ended, this may be a copy, and its original may have made a feed of its own (rule 10).
+    fn draw_first_position(&self) -> Position {
+        let view = self.life.view();
+        let may_be_a_copy = view.lives().count() < view.last_life.0 as usize;
+        self.position_without_feed() + if may_be_a_copy { draw_leap() } else { 0 }
     }
 }
 
@@ -278,20 +277,6 @@ impl Feed {
         }
     }
 
-    pub(super) async fn trees_of_notes(&self) -> Result<Vec<(LifeId, Tree)>> {
-        let (mut rows, mut trees) = (self.scan(vec![TREES]), Vec::new());
-        while let Some(row) = rows.next().await? {
-            let life = row.key.get(1..).and_then(<[u8]>::first_chunk).ok_or_else(malformed)?;
-            trees.push((LifeId(u32::from_be_bytes(*life)), decode(row.value)?));
-        }
-        Ok(trees)
-    }
-
-    pub(super) async fn drop_notes(&self, life: LifeId, tree: Tree) -> Result<()> {
-        self.transaction().delete(self.tree, &tree_key(life, tree)).await?;
-        self.transaction().drop_tree(tree).await
-    }
-
     /// Adds to the stream some bytes of the transaction that begins at `first`.
     pub(super) async fn append(&mut self, first: Position, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {
@@ -309,21 +294,33 @@ impl Feed {
         Ok(())
     }
 
-    pub(super) async fn leap(&mut self) -> Result<Range<Position>> {
+    /// Moves the stream on by a transaction of no database, with this many bytes that are not stored.
+    async fn pass(&mut self, length: u64) -> Result<Range<Position>> {
         let (first, Head { number, time, .. }) = (self.end(), self.head);
-        let commit = first + LEAP + baton_host::random_u64() % LEAP;
-        let stamp = Stamp { commit, database: 0, number, time };
+        let stamp =
+            Stamp { commit: first + Stamp::BYTES as u64 + length, database: 0, number, time };
         self.append(first, &stamp.to_bytes()).await?;
+        if length == 0 {
+            self.append(first, &[0; COMMIT_BYTES]).await?;
+        }
         self.store_chunk().await?;
         self.head.end = stamp.end();
         Ok(first..stamp.end())
     }
 
-    async fn store_chunk(&mut self) -> Result<()> {
+    pub(super) async fn leap(&mut self) -> Result<Range<Position>> {
+        let floor = self.transaction().node().position_without_feed();
+        self.pass(floor.saturating_sub(self.end()) + draw_leap()).await
+    }
+
+    /// Stands for the commits that took no room for want of a slot (rule 10).
+    pub(super) async fn step(&mut self) -> Result<()> {
+        self.pass(0).await.map(drop)
+    }
+
+    pub(super) async fn store_chunk(&mut self) -> Result<()> {
         let Some((label, bytes)) = self.chunk.take() else { return Ok(()) };
-        let mut value = encode(&label);
-        value.extend(zstd::bulk::compress(&bytes, 1).map_err(|_| Error::OutOfMemory)?);
-        self.transaction().put(self.tree, &chunk_key(self.head.end), &value).await?;
+        self.transaction().put(self.tree, &chunk_key(self.head.end), &pack(label, &bytes)?).await?;
         baton_host::yield_now().await;
         Ok(())
     }

@@ -22,12 +22,13 @@ use crate::peers::{Answer, Message};
 use crate::row::addition::add_terms;
 use crate::row::read::{Reader, Viewpoint};
 use crate::spans::Key;
-use crate::{Result, Statement};
+use crate::{Error, Result, Statement};
 
 /// A round takes its notes in batches with about this many runs. Each has a row that fits in a leaf.
 const MOST_RUNS: usize = 8192;
-/// A node reads these one after the other, and several such lists at once.
+/// A node works on several such lists at once, and fetches so many leaves of each side by side.
 const ROWS_PER_QUESTION: usize = 128;
+const LEAVES_AT_ONCE: usize = 16;
 
 /// A row as it was at some time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,10 +147,21 @@ impl NodeState {
         let (statement, mut rows) = (self.own_statement(), Vec::with_capacity(wanted.len()));
         // This life then knows the times of all its commits up to theirs.
         statement.snapshot().await?;
-        for PastRow { tree, key, as_of } in wanted {
+        for (index, &PastRow { tree, ref key, as_of }) in wanted.iter().enumerate() {
+            if index % LEAVES_AT_ONCE == 0 {
+                let fetch =
+                    async |row: &PastRow| self.forest().read(row.tree, &row.key).await.map(drop);
+                try_join_all(wanted[index..].iter().take(LEAVES_AT_ONCE).map(fetch)).await?;
+            }
             let mut reader = Reader::new(statement.transaction(), Viewpoint::others_as_of(as_of));
-            let leaf = reader.leaf_for(tree, &key).await?;
-            rows.push(reader.row_in(tree, &leaf, &key).await?.ok_or_else(malformed)?.value.into());
+            // A birth hides only from statements what a tree had under another name, so it doesn't count here.
+            let leaf = self.forest().read(tree, key).await?;
+            let is_unborn =
+                planted!("feed-rule-9-birth-counts-as-a-gap") && self.births.is_after(tree, as_of);
+            if leaf.pruned() > as_of || is_unborn {
+                return Err(Error::SnapshotTooOld);
+            }
+            rows.push(reader.row_in(tree, &leaf, key).await?.ok_or_else(malformed)?.value.into());
         }
         statement.transaction().connection().confirm().await.map(|()| rows)
     }

@@ -287,6 +287,28 @@ impl NodeState {
         Ok(())
     }
 
+    /// Removes the rows that a release before encryption has left, whichever life's they are.
+    pub(crate) async fn trim_clear_notifications(self: &Arc<Self>) -> Result<()> {
+        let (statement, logged) = (self.own_statement(), baton_cache::Tally::default());
+        let (first, end) = (key(FIRST_LIFE, 0, 0), key(LifeId(u32::MAX), 0, 0));
+        let (mut rows, mut clear) = (scan(&statement, first, end, Direction::Forward), None);
+        while let Some(row) = rows.next().await? {
+            let Piece { life, serial, number, committed, bytes, .. } = Piece::of(row)?;
+            // Only a first piece tells, and a trimming that was cut short leaves only later ones.
+            if clear.is_none_or(|(batch, _)| batch != (life, serial)) {
+                let is_clear = number > 0 || !Cipher::has_encrypted(&bytes);
+                clear = Some(((life, serial), is_clear));
+            }
+            if clear.is_some_and(|(_, is_clear)| is_clear) {
+                self.raise_trimmed(committed).await?;
+                self.cache.pace(&logged, row.key.len()).await?;
+                self.forest().remove(NOTIFICATIONS, row.key).await?;
+            }
+            statement.transaction().connection().pace().await?;
+        }
+        Ok(())
+    }
+
     /// Removes this life's rows that had committed by `due`. The oldest member takes the dead lives'
     /// too. Says whether any of theirs are left.
     pub(super) async fn trim_notifications(self: &Arc<Self>, due: Timestamp) -> Result<bool> {

@@ -34,9 +34,7 @@ impl Transaction {
                 .map_err(Error::from)?;
         }
         let has_note = self.0.note.borrow().is_some();
-        if has_note {
-            Box::pin(self.finish_note()).await?;
-        }
+        let _notebook = if has_note { Some(Box::pin(self.finish_note()).await?) } else { None };
         self.settle_posts(None, None).await?;
         if self.0.posts.borrow().are_any_under_way()
             && !baton_host::planted!("rule-24-commit-before-a-posts-answer")
