@@ -196,7 +196,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [The ID of an attempt that failed early passes to another transaction](bugs/unused-next-id-passes-on.md)
 - [A copy of a server's folder wrote into the original's archive](bugs/copy-writes-into-the-archive.md)
 - [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
-- [A line of `\.` ended a CSV load with no error](bugs/end-marker-cuts-a-csv-load.md)
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)

@@ -16,8 +16,6 @@ const MAX_FIELDS: usize = 2000;
 
 pub(super) struct Decoder<'o> {
     options: &'o Options,
-    /// In CSV, `\.` is data. But psql 17 and earlier send it after the last row of a script's data.
-    may_end_in_marker: bool,
     /// The bytes that have arrived, of which those before `start` are used up.
     input: Vec<u8>,
     start: usize,
@@ -31,6 +29,9 @@ pub(super) struct Decoder<'o> {
     saw_binary_header: bool,
     /// The data's own end marker has been read.
     ended: bool,
+    /// The current record is a CSV file's last line, and an unquoted `\.`. That is data, unless psql 17 or
+    /// earlier has sent it after a script's last row.
+    pub may_be_marker: bool,
     /// The current record, with quotes and escapes undone.
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
@@ -44,10 +45,9 @@ fn malformed(message: &str) -> SqlError {
 }
 
 impl<'o> Decoder<'o> {
-    pub fn new(options: &'o Options, may_end_in_marker: bool) -> Self {
+    pub fn new(options: &'o Options) -> Self {
         Self {
             options,
-            may_end_in_marker,
             input: Vec::new(),
             start: 0,
             scanned: 0,
@@ -56,6 +56,7 @@ impl<'o> Decoder<'o> {
             skips_header: matches!(options.header, Header::Present),
             saw_binary_header: false,
             ended: false,
+            may_be_marker: false,
             bytes: Vec::new(),
             fields: Vec::new(),
             line: 1,
@@ -120,12 +121,12 @@ impl<'o> Decoder<'o> {
         };
         // The marker needs its line end. Without one it is data, which only CSV can hold.
         let is_marker = &self.input[line.clone()] == b"\\.";
-        let may_end = self.options.layout == Layout::Text
-            || self.may_end_in_marker && self.start == self.input.len();
-        self.ended = is_marker && line.end < self.start && may_end;
-        if self.ended && self.options.layout == Layout::Csv && !last {
+        let is_whole = is_marker && line.end < self.start;
+        self.ended = is_whole && self.options.layout == Layout::Text;
+        self.may_be_marker = is_whole && !self.ended && self.start == self.input.len();
+        if self.may_be_marker && !last {
             // Whether it is the last line is not known yet.
-            (self.ended, self.start) = (false, line.start);
+            self.start = line.start;
             return Ok(false);
         }
         // As in PostgreSQL, a record with quoted line breaks goes by the number of its last line.

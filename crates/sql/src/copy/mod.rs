@@ -215,11 +215,8 @@ impl Import<'_> {
         env.note_query(&statement).await?;
         let mut loader = Loader::new(env, self.table, self.columns, statement).await?;
         client.ask_for_data(format(self.options), self.columns.len()).await?;
-        // A last line of `\.` could be no row of several columns, and only psql adds one by itself.
-        let may_end_in_marker = self.columns.len() > 1
-            || env.session.settings.borrow().get("application_name")?.1 == "psql";
         let (mut decoder, mut header, mut count) =
-            (Decoder::new(self.options, may_end_in_marker), self.options.header, 0);
+            (Decoder::new(self.options), self.options.header, 0);
         loop {
             let last = match client.next_data().await? {
                 Request::CopyData(data) => decoder.feed(&data).map(|()| false),
@@ -271,6 +268,7 @@ impl Import<'_> {
         while decoder.advance(last)? {
             self.env.connection.pace().await.or_sql()?;
             match std::mem::replace(header, Header::Absent) {
+                Header::Absent if decoder.may_be_marker => self.require_no_row(decoder).await?,
                 Header::Absent => match self.values(decoder).await? {
                     None => {}
                     values => {
@@ -286,6 +284,23 @@ impl Import<'_> {
             return Err(sql_error!(BAD_COPY_FILE_FORMAT, "the header line is missing"));
         }
         Ok(None)
+    }
+
+    /// Passes a last line of `\.` that can only be an end marker. No client says which it means.
+    async fn require_no_row(&self, record: &Decoder<'_>) -> Result<()> {
+        match self.values(record).await {
+            Ok(None) => Ok(()),
+            Err(error) if error.state.code().starts_with("22") => Ok(()),
+            Err(error) => Err(error),
+            Ok(Some(_)) => Err(sql_error!(
+                BAD_COPY_FILE_FORMAT,
+                "the last line, \\., could be a row or the end of the data"
+            )
+            .with_hint(
+                "If it is a row, quote it. If it ends a script's data, use psql 18 or the text \
+                 format, or add WHERE column <> '\\.' to the COPY.",
+            )),
+        }
     }
 
     /// Puts the line in front of what the error says of the column.

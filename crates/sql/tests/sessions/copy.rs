@@ -90,34 +90,41 @@ fn the_largest_value_that_a_function_makes_loads_again() {
 #[test]
 fn no_line_of_csv_hides_those_after_it() {
     with_session(async |session| {
-        session.run("CREATE TABLE t (v text, w text)").await;
+        session.run("CREATE TABLE t (v text, w text, n int)").await;
         for (piece, end) in [(1, "\n"), (100, "\n"), (1, "\r\n"), (100, "\r\n")] {
-            for (client, columns, lines, answer) in [
-                ("loader", "(v)", "a \\. b c", "COPY 4"),
-                ("loader", "(v)", "a \\.", "COPY 2"),
-                ("loader", "", "a,b \\. c,d", "ERROR:  22P04 <COPY t, line 2>"),
-                ("loader", "", "a,b \\.", "COPY 1"),
-                ("psql", "(v)", "a \\. b c", "COPY 4"),
-                ("psql", "(v)", "a \\. \\.", "COPY 2"),
+            for (columns, lines, answer) in [
+                ("(v)", "a \\. b c", "COPY 4"),
+                ("(v, w)", "a,b \\. c,d", "ERROR:  22P04 <COPY t, line 2>"),
+                ("(v, w)", "a,b \\.", "COPY 1"),
+                ("(n)", "1 2 \\.", "COPY 2"),
             ] {
-                session.run(&format!("SET application_name = {client}")).await;
                 session.send([query(&format!("COPY t {columns} FROM STDIN CSV"))]);
                 let data = lines.replace(' ', end) + end;
                 let pieces = data.as_bytes().chunks(piece).map(Bytes::copy_from_slice);
                 session.send(pieces.map(CopyData).chain([CopyDone]));
-                assert_eq!(session.answer().await, answer, "{client} sent {data:?}");
+                assert_eq!(session.answer().await, answer, "{data:?}");
             }
         }
     });
 }
 
-#[baton_bugs::open_bug("end-marker-cuts-a-csv-load", "the last line was dropped")]
 #[test]
-fn psql_18_can_load_a_last_line_that_looks_like_an_end_marker() {
+fn a_last_line_that_could_be_a_row_or_an_end_marker_is_refused_whoever_sends_it() {
     with_session(async |session| {
-        session.run("CREATE TABLE t (v text); SET application_name = psql").await;
-        let answer = load(session, "CSV", b"a\n\\.\n", 100).await;
-        assert!(answer != "COPY 1", "the last line was dropped");
+        session.run("CREATE TABLE t (v text)").await;
+        for (client, piece) in [("psql", 1), ("psql", 100), ("loader", 1), ("loader", 100)] {
+            session.run(&format!("SET application_name = {client}")).await;
+            for (options, data, answer) in [
+                ("CSV", "a\n\\.\n", "ERROR:  22P04 <COPY t, line 2>"),
+                ("CSV", "a\r\n\\.\r\n\\.\r\n", "ERROR:  22P04 <COPY t, line 3>"),
+                ("CSV", "a\n\"\\.\"\n", "COPY 2"),
+                ("CSV WHERE v <> '\\.'", "a\n\\.\n", "COPY 1"),
+                ("CSV HEADER", "\\.\n", "COPY 0"),
+            ] {
+                let found = load(session, options, data.as_bytes(), piece).await;
+                assert_eq!(found, answer, "{client} sent {data:?}");
+            }
+        }
     });
 }
 
