@@ -21,6 +21,15 @@ A snapshot of the disk keeps those times, and so do files that are copied over t
 - It has the original's addresses. A copy of the whole disk or machine then has the same bytes, names and peers as the original after a restart. Any token that the original keeps is in the copy too, and one that is kept elsewhere must be given to whoever shows those bytes.
 - Only 0.7.0 has written the place. That release recorded neither a run nor an address, so the place holds nothing that the two don't share.
 
+For the first case, take two stories. In one the original is stopped, and started again. In the other it is stopped, a snapshot of its machine is started in its place, and the original will come back later. Up to that return, the server, the writer and the store read the same bytes and get the same messages in both. So any rule that refuses the copy also refuses every restart. Only something that the snapshot does not carry can tell them apart:
+
+| Identity from outside the disk | Why it doesn't close the gap |
+| --- | --- |
+| The disk's serial number, from `/sys/dev/block` | It would refuse a snapshot on a new volume that has a serial of its own. It is the same if the snapshot is put back on the disk, or the hypervisor clones it too, and loop, overlay and network file systems have none. A serial that changes under the original would end its archive. This is the one design that could narrow the gap. It is not built, since it was not tried on any real cloud's volumes. |
+| The machine's ID or hardware address | `/etc/machine-id` is in the snapshot. The others change whenever a volume or a container moves, which the original does. |
+| A token that the operator gives | The copy is started by the original's commands, which is the fault itself. |
+| A lease in the store | A stopped original renews none, like one that is gone. |
+
 Copied files pass in the same way if their file system keeps no times of creation. They also pass if the place's last moment names no times, as for 0.7.0 and for 0.8.0's three replicas, and they were copied before that moment from an original that then wrote nothing.
 
 Until the original comes back, nothing that the place or a restore can see differs from a restart of the original. When it does, it is refused, and under 0.8.0 restores went on giving the copy's data with no word. Now it leaves its pedigree in the place, and a restore refuses each moment that is not in that past. Three other designs were weighed, and not built:
