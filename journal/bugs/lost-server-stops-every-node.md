@@ -12,6 +12,6 @@
 
 A database without block servers keeps to one area, because on a full disk the catalog must be able to use a dropped table's blocks. A list of extents that stay on the root was not tried, since every node, block server and restore would have to agree on it.
 
-**Test.** `stories::system_area`, with a planted bug for the new blocks and one for the move. No test yet meets a side tree's root that moves between its look-up and its use: with that retry switched off, the story still passed.
+**Test.** `stories::system_area`, with a planted bug for the new blocks and one for the move. One story holds a statement between two pieces of a long value while the root of its side tree moves.
 
 **Cost.** The root reserves 8 MiB more, and holds all of the catalog. If only its disk is full, work that lengthens a system tree gets `53100`. Each life of a spread database reads the directory and the system trees' inner nodes once, in the background.

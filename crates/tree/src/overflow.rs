@@ -57,6 +57,7 @@ impl OverflowId {
 /// A value's blocks may all be in the cache, and it must not hold its worker from first to last.
 async fn pace(piece: u32) {
     if piece.is_multiple_of(PIECES_PER_TURN) {
+        baton_host::rare!("tree-long-value-gives-way");
         baton_host::yield_now().await;
     }
 }

@@ -229,3 +229,33 @@ fn a_commit_that_the_move_of_its_receipts_overtakes_succeeds() {
         assert!(violation.to_string().contains("was dropped"), "{violation}");
     }
 }
+
+/// The statement has found the catalog's side tree, and is held between two pieces of its function's text.
+#[test]
+fn a_long_value_that_the_move_of_its_side_tree_overtakes_is_stored_whole() {
+    let story = async |stage: &Stage| {
+        upgrade_the_nodes(stage).await;
+        define(stage, 0, 0).await;
+        let held = Rc::new(RefCell::new(None));
+        let mut holder = Some(held.clone());
+        baton_simhost::on_mark(move |mark| {
+            if let Some(holder) = holder.take_if(|_| mark == "tree-long-value-gives-way") {
+                holder.replace(Some(baton_simhost::hold_task()));
+            }
+        });
+        let operator = async {
+            millis(500).await;
+            let _held = held.take().expect("the statement is held");
+            stage.finalize().await;
+            millis(3000).await;
+            times_reached("tree-root-has-moved")
+        };
+        let number = 150 * stage.scenario.block_size;
+        let ((), before) = futures::join!(define(stage, 0, number), operator);
+        assert!(times_reached("tree-root-has-moved") > before, "it never missed the root");
+        call(stage, 1, number).await;
+        assert_eq!(stage.problems().await, [""; 0]);
+    };
+    let released = |seed| Scenario { begins_at_the_first_level: true, ..scenario(seed) };
+    (0..3).for_each(|seed| tell_once(released(seed), story));
+}
