@@ -5,9 +5,15 @@
 //! the change.
 //!
 //! One lock for each database keeps a new table from being overlooked. Whoever computes a table's audiences holds it
-//! weakly, and whoever changes what they follow from holds it strongly. Another does the same for messages, which
+//! weakly, and whoever changes what a new table's follow from holds it strongly. Any other change of publications
+//! or audiences holds it in a mode that excludes only its like. Another lock does the same for messages, which
 //! follow from no publication.
 
+mod tries;
+
+use std::time::Duration;
+
+use baton_model::{HashMap, HashSet, Level};
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlState};
 
@@ -27,6 +33,13 @@ pub struct Capture {
     pub captured: Vec<Oid>,
     /// Those, and any whose tables may still have audiences.
     pub marked: Vec<Oid>,
+}
+
+fn lock_against_writers() -> TableLock {
+    match baton_host::planted!("feed-rule-7-open-writers-go-unrecorded") {
+        true => TableLock::ShareUpdateExclusive,
+        false => TableLock::ShareRowExclusive,
+    }
 }
 
 fn audiences(publications: &[Publication], table: &Table) -> Vec<Audience> {
@@ -50,15 +63,80 @@ impl Access {
         self.changes.get()
     }
 
-    /// Keeps all others from changing publications, creating tables and capturing the database.
+    /// Keeps all others from changing publications or audiences, and from capturing the database.
     pub async fn lock_publishing(&self) -> Result<()> {
-        self.lock(PUBLISHING_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)
+        self.lock(PUBLISHING_LOCK, TableLock::ShareUpdateExclusive, Wait::Block).await.map(drop)
     }
 
-    /// The same, and from recording messages.
+    /// The same, and from creating tables and recording messages.
     pub async fn lock_capture(&self) -> Result<()> {
-        self.lock_publishing().await?;
-        self.lock(MESSAGES_LOCK, TableLock::ShareRowExclusive, Wait::Block).await.map(drop)
+        self.await_capture_locks(self.transaction().connection().timeouts().lock).await
+    }
+
+    /// The same, with a timeout of its own.
+    pub async fn await_capture_locks(&self, lock_timeout: Option<Duration>) -> Result<()> {
+        let locks = [PUBLISHING_LOCK, MESSAGES_LOCK];
+        self.lock_in_tries(&locks, TableLock::ShareRowExclusive, lock_timeout).await
+    }
+
+    /// Waits for these tables' writers, and keeps new ones out until the transaction ends.
+    pub async fn keep_writers_out(
+        &self,
+        tables: &[Oid],
+        lock_timeout: Option<Duration>,
+    ) -> Result<()> {
+        self.lock_in_tries(tables, lock_against_writers(), lock_timeout).await
+    }
+
+    /// Takes all locks that follow from a change of the publications, and returns the outdated tables.
+    pub async fn lock_outdated_tables(
+        &self,
+        before: &[Publication],
+        level: Level,
+        lock_timeout: Option<Duration>,
+    ) -> Result<Vec<Oid>> {
+        let (transaction, began) = (self.transaction(), baton_host::now());
+        let of_new_tables =
+            self.may_concern_new_tables(before, level).await?.then_some(PUBLISHING_LOCK);
+        let (mut outdated, start) = (self.outdated_tables().await?, transaction.savepoint());
+        loop {
+            let locks = Vec::from_iter(of_new_tables.into_iter().chain(outdated));
+            let time_left = lock_timeout.map(|it| it.saturating_sub(began.elapsed()));
+            self.keep_writers_out(&locks, time_left).await?;
+            // Some may have been made meanwhile.
+            outdated = self.outdated_tables().await?;
+            let (locked, mut has_all) = (HashSet::from_iter(locks), true);
+            for &table in outdated.iter().filter(|it| !locked.contains(*it)) {
+                match self.lock(table, lock_against_writers(), Wait::NoWait).await {
+                    Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => has_all = false,
+                    locked => drop(locked?),
+                }
+            }
+            if has_all {
+                return Ok(outdated);
+            }
+            transaction.rollback_to(&start).await.or_sql()?;
+        }
+    }
+
+    /// Whether a table that is made, attached or detached now could get other audiences by a change.
+    async fn may_concern_new_tables(&self, before: &[Publication], level: Level) -> Result<bool> {
+        // A slot that release 0.9 is making gives audiences under the weak lock too.
+        if level < Level::FOURTH {
+            return Ok(true);
+        }
+        let (after, relations) =
+            (self.publications().await?, self.all_relations(Sight::Latest).await?);
+        let is_of_a_family = |it: &&Relation| matches!(it, Relation::Table(it) if it.partitioning.is_some() || it.partition_of.is_some());
+        let families = HashSet::from_iter(relations.iter().filter(is_of_a_family).map(|it| it.oid));
+        let is_open = |it: &Publication| {
+            it.has_all_tables || it.tables.keys().any(|it| families.contains(it))
+        };
+        let open = |all| {
+            let open = <[Publication]>::iter(all).filter(|it| is_open(it));
+            HashMap::from_iter(open.map(|it| (it.oid, (&it.name, it.actions, &it.tables))))
+        };
+        Ok(open(before) != open(&after))
     }
 
     /// Whether a first slot could have to wait for this transaction, or for another that waits for it.
@@ -69,7 +147,7 @@ impl Access {
         })
     }
 
-    /// Call [`Self::lock_publishing`] before reading them, and afterwards see to the [`Self::outdated_tables`].
+    /// Call [`Self::lock_publishing`] before reading them, and [`Self::lock_outdated_tables`] afterwards.
     pub async fn set_publications(&self, publications: Vec<Publication>) -> Result<()> {
         self.require_room("publications", Some(&self.publications().await?), &publications)?;
         self.store().put(PUBLICATIONS_KEY, &publications).await
@@ -161,11 +239,17 @@ impl Access {
     /// Waits for the first table's writers, and keeps new ones out until the transaction ends. It goes on with
     /// the others for as long as it needn't wait, and says how many it has done.
     pub async fn update_audiences(&self, tables: &[Oid]) -> Result<usize> {
+        self.lock_publishing().await?;
         let publications = self.publications_in_force().await?;
+        // A writer that goes on recording for nobody does no harm.
+        let lock = match self.is_captured().await? {
+            true => lock_against_writers(),
+            false => TableLock::ShareUpdateExclusive,
+        };
         for (done, &table) in tables.iter().enumerate() {
             self.pace_among(&publications).await?;
             let wait = if done == 0 { Wait::Block } else { Wait::NoWait };
-            match self.update_one(&publications, table, wait).await {
+            match self.update_one(&publications, table, (lock, wait)).await {
                 Err(error) if done > 0 && error.state == SqlState::LOCK_NOT_AVAILABLE => {
                     return Ok(done);
                 }
@@ -175,11 +259,12 @@ impl Access {
         Ok(tables.len())
     }
 
-    async fn update_one(&self, publications: &[Publication], table: Oid, wait: Wait) -> Result<()> {
-        let lock = match baton_host::planted!("feed-rule-7-open-writers-go-unrecorded") {
-            true => TableLock::ShareUpdateExclusive,
-            false => TableLock::ShareRowExclusive,
-        };
+    async fn update_one(
+        &self,
+        publications: &[Publication],
+        table: Oid,
+        (lock, wait): (TableLock, Wait),
+    ) -> Result<()> {
         let Some(Relation::Table(old)) = self.by_oid(table, lock, wait).await? else {
             return Ok(());
         };

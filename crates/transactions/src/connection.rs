@@ -194,6 +194,10 @@ impl Connection {
         self.0.realm.set(realm);
     }
 
+    pub fn timeouts(&self) -> Timeouts {
+        self.0.timeouts.get()
+    }
+
     pub fn set_timeouts(&self, timeouts: Timeouts) {
         self.0.timeouts.set(timeouts);
     }

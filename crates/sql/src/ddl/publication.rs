@@ -11,10 +11,10 @@ use baton_transactions::{Sight, TableLock};
 use baton_values::{Oid, Result, sql_error};
 
 use super::{Draft, Env, owned_table, require_owner, role, skip_or_fail};
-use crate::replication::{briefly, no_publication};
+use crate::replication::no_publication;
 
 pub(super) async fn run(env: &Env, command: &PublicationCommand) -> Result<()> {
-    // The lock holds up whoever creates a table, so the right to it comes first.
+    // The lock holds up others, so the right to it comes first.
     require_right(env, command).await?;
     env.access.lock_publishing().await?;
     env.access.refresh().await?;
@@ -71,7 +71,7 @@ async fn save(env: &Env, all: Vec<Publication>) -> Result<()> {
             Existence { publication: name, exists, changes }.record(&**env).await?;
         }
     }
-    update_audiences(env).await
+    update_audiences(env, &before).await
 }
 
 /// Gives the publications of some roles to an heir, or else drops them.
@@ -171,7 +171,7 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
         }
         SetActions(actions) => publication.actions = actions.unwrap_or(publication.actions),
         // The stream names publications, so its readers would pass over the changes from before.
-        Rename(_) if env.access.is_captured().await? => {
+        Rename(_) if has_slot(env).await? => {
             return Err(baton_values::SqlError::unsupported(
                 "renaming a publication while its database has a slot",
             ));
@@ -181,6 +181,12 @@ async fn alter(env: &Env, publication: &mut Publication, change: &PublicationCha
         SetOwner(owner) => give(env, publication, role::resolve(env, owner)?).await?,
     }
     Ok(())
+}
+
+/// The database stays captured for a while after its last slot.
+async fn has_slot(env: &Env) -> Result<bool> {
+    let Some(feed) = env.transaction().feed().await.or_sql()? else { return Ok(false) };
+    Ok(feed.slots().await.or_sql()?.iter().any(|slot| slot.database == env.access.database()))
 }
 
 async fn add_tables(env: &Env, publication: &mut Publication, names: &[Name]) -> Result<()> {
@@ -207,25 +213,9 @@ async fn add_tables(env: &Env, publication: &mut Publication, names: &[Name]) ->
     Ok(())
 }
 
-/// Takes all of the tables' locks or none. One that is slow to come is asked for first the next time, so this
-/// finds the order in which the writers take them, and deadlocks with none.
-async fn update_audiences(env: &Env) -> Result<()> {
-    let (mut tables, transaction) = (env.access.outdated_tables().await?, env.transaction());
-    let start = transaction.savepoint();
-    let lock_all = async || {
-        for at in 0..tables.len() {
-            env.pace().await?;
-            let locked =
-                env.access.by_oid(tables[at], TableLock::ShareRowExclusive, Default::default());
-            if let Err(error) = locked.await {
-                tables[..=at].rotate_right(1);
-                return transaction.rollback_to(&start).await.or_sql().and(Err(error));
-            }
-        }
-        Ok(())
-    };
-    let patience = env.session.settings.borrow().current.timeouts;
-    briefly(&env.connection, patience, lock_all).await?;
+async fn update_audiences(env: &Env, before: &[Publication]) -> Result<()> {
+    let (level, lock_timeout) = (env.service.life.view().level, env.connection.timeouts().lock);
+    let tables = env.access.lock_outdated_tables(before, level, lock_timeout).await?;
     for &table in &tables {
         env.pace().await?;
         // A statement that is writing it would go on by its old definition.

@@ -45,7 +45,7 @@ pub(crate) fn no_publication(name: &str) -> SqlError {
 
 /// Tries `work` until it gets each of its locks soon, with pauses in which those behind it go on. The `usual`
 /// timeout for a lock counts for all of the tries together.
-pub(crate) async fn briefly<T>(
+async fn briefly<T>(
     connection: &Connection,
     usual: Timeouts,
     mut work: impl AsyncFnMut() -> Result<T>,

@@ -112,7 +112,12 @@ impl Service {
         let mut left = &outdated[..];
         while !left.is_empty() {
             let some = &left[..left.len().min(TABLES_AT_ONCE)];
-            let update = async |access: &Access| access.update_audiences(some).await;
+            let update = async |access: &Access| {
+                if access.capture().await?.captured.contains(&access.database()) {
+                    access.keep_writers_out(&some[..1], lock_timeout).await?;
+                }
+                access.update_audiences(some).await
+            };
             left = &left[self.transact_briefly(catalog, lock_timeout, update).await?..];
         }
         Ok(())
@@ -120,11 +125,11 @@ impl Service {
 }
 
 /// The database must have a slot, which keeps it captured.
-async fn capture(access: &Access) -> Result<()> {
+async fn capture(access: &Access, lock_timeout: Option<Duration>) -> Result<()> {
     if access.capture().await?.captured.contains(&access.database()) {
         return Ok(());
     }
-    access.lock_capture().await?;
+    access.await_capture_locks(lock_timeout).await?;
     access.transaction().lock_feed().await.or_sql()?;
     let mut capture = access.capture().await?;
     for list in [&mut capture.captured, &mut capture.marked] {
@@ -163,13 +168,22 @@ impl Environment {
         }
         let (service, catalog) = (&self.service, &self.database.catalog);
         let user = (self.database.oid, self.local.handle.key.pid);
-        let claim = self.on_feed(service.database.reserve_slot(name, user, is_temporary)).await?;
+        let reserve = || self.on_feed(service.database.reserve_slot(name, user, is_temporary));
+        let mut claim = reserve().await?;
+        if matches!(claim, Err(Refusal::Exists)) {
+            self.drop_if_orphaned(name).await?;
+            claim = reserve().await?;
+        }
         let claim = claim.map_err(|it| refusal(name, it))?;
         let bound = self.access.may_hold_up_capture().then_some(PATIENCE_UNDER_LOCKS);
         let lock_timeout =
             self.session.settings.borrow().current.timeouts.lock.into_iter().chain(bound).min();
         let record = async {
-            service.transact_briefly(catalog, lock_timeout, capture).await?;
+            service
+                .transact_briefly(catalog, lock_timeout, async |access| {
+                    capture(access, lock_timeout).await
+                })
+                .await?;
             service.update_audiences(catalog, lock_timeout).await
         };
         let recorded = self.connection.interruptible(Box::pin(record)).await.or_sql()?;
@@ -182,6 +196,26 @@ impl Environment {
         let started = self.on_feed(claim.start()).await?.map_err(|it| refusal(name, it))?;
         self.replication.slots.borrow_mut().extend(is_temporary.then(|| Rc::new(claim)));
         Ok(started)
+    }
+
+    /// Drops a slot whose database is gone, which the upkeep does only a little later.
+    async fn drop_if_orphaned(&self, name: &str) -> Result<()> {
+        let find = async |access: &Access| {
+            let Some(feed) = access.transaction().feed().await.or_sql()? else { return Ok(None) };
+            let slot = feed.slots().await.or_sql()?.into_iter().find(|it| it.name == name);
+            // Its database is then in the directory, or gone.
+            access.refresh().await?;
+            Ok(slot
+                .map(|it| it.database)
+                .filter(|&it| access.directory().find_database(it).is_none()))
+        };
+        let found = Box::pin(self.service.transact_briefly(&self.database.catalog, None, find));
+        if let Some(gone) = self.connection.interruptible(found).await.or_sql()??
+            && let Ok(claim) = self.try_to_claim(name, Some(gone)).await?
+        {
+            self.on_feed(claim.drop_slot()).await?;
+        }
+        Ok(())
     }
 
     async fn try_to_claim(

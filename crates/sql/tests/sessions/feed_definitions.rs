@@ -94,7 +94,7 @@ fn a_message_and_a_change_of_a_publication_do_not_wait_for_each_other() {
         let mut pay = async |sql: &str| timeout(Duration::from_secs(1), payer.run(sql)).await;
         pay(&format!("BEGIN; CREATE PUBLICATION q; {APART}; ROLLBACK")).await.unwrap();
         creator.run("BEGIN; CREATE TABLE later (id int)").await;
-        changer.start_waiting("CREATE PUBLICATION q FOR TABLE t").await;
+        changer.start_waiting("CREATE PUBLICATION q FOR ALL TABLES").await;
         pay(&format!("BEGIN; {EMIT}; {APART}")).await.unwrap();
         creator.run("COMMIT").await;
         assert_eq!(changer.answer().await, "CREATE PUBLICATION");

@@ -29,6 +29,7 @@ mod feed_definitions;
 mod feed_keys;
 mod feed_policies;
 mod feed_sizes;
+mod feed_waits;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;
