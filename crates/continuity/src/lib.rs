@@ -19,7 +19,8 @@
 //!    the proxy drops the replies that it holds and resumes the session on some node.
 //! 5. **A node that resumes a session first ends the old one, then settles the echoed ID, and only
 //!    then runs anything.** So the proxy may resume whenever it likes, and a false suspicion is
-//!    harmless.
+//!    harmless. **It also waits for the echo of its first note,** since the proxy may have given it up.
+//!    Until then it runs no request or timer, and ends the session for good only on an echo or a goodbye.
 //!
 //! From level 3 on, those connections are channels of a few *trunks* ([`Hello::Trunk`], [`Frame`]):
 //!

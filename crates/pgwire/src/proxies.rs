@@ -1,13 +1,15 @@
 //! The tickets by which a proxy resumes a session, or takes a log-in to another node.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_continuity::{
     Blob, Challenge, Claim, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, PublicKey,
 };
 use baton_host::planted;
-use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
-use baton_values::{SqlState, sql_error};
+use baton_sql::{Client, Engine, Identity, Refusal, Reply, Requests, Resumption, Session};
+use baton_values::sql_error;
 use baton_wire::Secret;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,9 @@ use crate::admission::Pass;
 use crate::connection::{Connection, Proxied};
 use crate::decode::{self, Body, violation};
 use crate::opening::NoSession;
+
+/// How long a refusal waits for its proxy.
+const ECHO_TIME: Duration = Duration::from_millis(500);
 
 /// Makes and checks tickets. Each names a session, and the key of the proxy that may resume it.
 pub struct Tickets(pub Arc<Secret>);
@@ -105,23 +110,30 @@ impl Tickets {
         pass.take_seat()?;
         connection.proxied = Some(Proxied::new(key, resume.answered));
         let kept = Resumption::new(resume, &ticket)?;
-        let is_in_doubt = kept.is_in_doubt();
-        match engine.resume(identity, kept, self.sealer(key)).await {
-            // Any other node would say the same.
-            Err(error) if error.state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION => {
-                if !is_in_doubt {
-                    let fatal = sql_error!(
-                        ADMIN_SHUTDOWN,
-                        "terminating connection because its node was lost"
-                    );
-                    connection.reply(Reply::Fatal(&fatal.with_detail(error.message.clone())));
-                }
-                connection.end_session(is_in_doubt).await;
+        match engine.resume(identity, kept, self.sealer(key)).await? {
+            Ok(session) => Ok(session),
+            Err(refusal) => {
+                refuse(connection, refusal).await;
                 Err(NoSession::Over)
             }
-            resumed => Ok(resumed?),
         }
     }
+}
+
+/// Only a proxy that is there to hear of a refusal can't have resumed the session elsewhere.
+async fn refuse(connection: &mut Connection, refusal: Refusal) {
+    let Refusal { why, is_in_doubt, promise, .. } = refusal;
+    let mut requests = Requests::default();
+    connection.interject(&FromNode::Promise(promise));
+    let word = poll_fn(|cx| connection.poll_word(cx, promise, &mut requests));
+    if let Ok(Ok(word)) = baton_host::timeout(ECHO_TIME, word).await {
+        refusal.end_session(word).await;
+    }
+    if !is_in_doubt {
+        let fatal = sql_error!(ADMIN_SHUTDOWN, "terminating connection because its node was lost");
+        connection.reply(Reply::Fatal(&fatal.with_detail(why)));
+    }
+    connection.end_session(is_in_doubt).await;
 }
 
 /// Fails unless the caller has `key`. `end_point` is that of the certificate which it was shown.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_continuity::FromNode;
 use baton_host::{Instant, Keepalive, TcpStream};
-use baton_sql::{Client, Disconnected, Engine, Proxy, Reminders, Reply, Requests, Session};
+use baton_sql::{Client, Disconnected, Engine, Proxy, Reminders, Reply, Requests, Session, Word};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 
@@ -180,6 +180,15 @@ impl Proxy for Shared<'_> {
 
     fn poll_echo(&mut self, cx: &mut Context<'_>, promise: u64) -> Poll<Result<(), Disconnected>> {
         self.0.borrow_mut().poll_echo(cx, promise)
+    }
+
+    fn poll_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        promise: u64,
+        requests: &mut Requests,
+    ) -> Poll<Result<Word, Disconnected>> {
+        self.0.borrow_mut().poll_word(cx, promise, requests)
     }
 
     fn copy_replies(&self, out: &mut Vec<u8>) {

@@ -46,7 +46,7 @@ const PARTING_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const PARTING_SILENCE: Duration = Duration::from_millis(500);
 /// No more is read from a dismissed client once so much is waiting.
 const PARTING_BYTES: usize = 1 << 10;
-/// How long a node has to give back a free session, with a new ticket if that needs one.
+/// How long a free session's client goes unread while its node gives it back, with a new ticket if it needs one.
 const FAREWELL_TIME: Duration = Duration::from_millis(250);
 /// How long a node's connection stays open behind the news that its client is gone.
 const ARRIVAL_TIME: Duration = Duration::from_millis(50);
@@ -72,8 +72,8 @@ struct Relay<'s> {
     held_since: Option<Instant>,
     /// The move for which its node has been asked to give it back.
     recalled_for: Option<Option<LifeId>>,
-    /// The session is free to move, and waits for its node to let it go. The client is not read meanwhile.
-    farewell: Option<Sleep>,
+    /// The session is free to move, and waits for its node to let it go. The client is not read at first.
+    farewell: Option<Fuse<Sleep>>,
     /// Once the client is dismissed, what it sends waits here to be judged.
     last_words: Option<Vec<u8>>,
     /// Those were a reset, and the session has yet to find a node for it.
@@ -361,9 +361,11 @@ impl Relay<'_> {
                 self.recalled_for = Some(wish);
                 let farewell = self.farewell.get_or_insert_with(|| {
                     self.session.recall_now();
-                    sleep(FAREWELL_TIME)
+                    sleep(FAREWELL_TIME).fuse()
                 });
-                farewell.poll_unpin(cx).is_ready().then_some(Departure::Move(wish))
+                // It leaves only on its node's word, since its ticket may be void until then.
+                let _read_from_then_on = farewell.poll_unpin(cx);
+                None
             }
         }
     }
@@ -400,7 +402,8 @@ impl Relay<'_> {
 
     fn receive_requests(&mut self, cx: &mut Context<'_>) -> bool {
         let Self { client, session, listing, probe, .. } = self;
-        if self.last_words.is_some() || self.farewell.is_some() {
+        if self.last_words.is_some() || self.farewell.as_ref().is_some_and(|it| !it.is_terminated())
+        {
             return false;
         } else if session.wants_requests() {
             *probe = None;

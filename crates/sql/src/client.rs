@@ -218,6 +218,14 @@ pub trait Proxy {
     /// Ready once the last echo is this one. It reads ahead of the requests for it.
     fn poll_echo(&mut self, cx: &mut Context<'_>, promise: u64) -> Poll<Result<(), Disconnected>>;
 
+    /// The same for a resumed session that has no seat yet. Its first requests may be added to `requests`.
+    fn poll_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        promise: u64,
+        requests: &mut Requests,
+    ) -> Poll<Result<Word, Disconnected>>;
+
     /// Appends the buffered replies to `out`, as they would be sent.
     fn copy_replies(&self, out: &mut Vec<u8>);
 
@@ -235,4 +243,11 @@ pub trait Proxy {
 
     /// Says that the session is not over, though it ends on this node.
     fn hand_over(&mut self);
+}
+
+/// What shows that no other connection has a resumed session, or ever will without ending this one.
+pub enum Word {
+    Echo,
+    /// The client has gone, and has left no request to run.
+    Goodbye,
 }

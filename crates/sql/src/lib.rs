@@ -31,7 +31,7 @@ pub use baton_values::SqlError;
 pub use check::{TablePiece, check_indexes, check_indexes_by, relations};
 pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Proxy, Reply, Request,
-    TransactionStatus,
+    TransactionStatus, Word,
 };
 pub use drain::Drain;
 pub use engine::{
@@ -41,7 +41,7 @@ pub use engine::{
 pub use replication::SlotLag;
 pub use requests::Requests;
 pub use session::{
-    Identity, Reminders, Resumption, Session, is_for_replication, is_reset_text, kept_text,
+    Identity, Refusal, Reminders, Resumption, Session, is_for_replication, is_reset_text, kept_text,
 };
 pub use system::{Recovery, rows_as_json};
 

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, Waker, ready};
 
 use baton_continuity::{FromNode, FromProxy, Gap, KIND, MAX_LEAD_BYTES, PublicKey, WINDOW_BYTES};
-use baton_sql::{Client, Disconnected, Reminders, Reply, Request, Requests};
+use baton_sql::{Client, Disconnected, Reminders, Reply, Request, Requests, Word};
 use baton_values::{Result, sql_error};
 
 use super::{Connection, PARTING_TIME};
@@ -185,6 +185,23 @@ impl Connection {
             ready!(self.poll_read(cx))?;
             self.receiving = false;
         }
+    }
+
+    pub(crate) fn poll_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        promise: u64,
+        requests: &mut Requests,
+    ) -> Poll<Result<Word, Disconnected>> {
+        if requests.is_empty() && !matches!(self.poll_echo(cx, promise), Poll::Ready(Ok(()))) {
+            let _as_far_as_it_came = self.poll_receive(cx, requests);
+            if requests.is_empty()
+                && (self.has_said_goodbye || self.proxied().unkept == Self::ABANDONED)
+            {
+                return Poll::Ready(Ok(Word::Goodbye));
+            }
+        }
+        self.poll_echo(cx, promise).map_ok(|()| Word::Echo)
     }
 
     pub(crate) fn copy_replies(&self, out: &mut Vec<u8>) {

@@ -101,12 +101,14 @@ impl Session {
                     kept.mark = note.mark.0.into();
                     kept.state
                         .extend(note.changes.iter().map(|it| (it.key.0.into(), it.value.0.into())));
+                    kept.state.retain(|_, value| !value.is_empty());
                     note.seat.inspect(|seat| kept.ticket = seat.ticket.0.into());
                     break;
                 }
                 Some(FromNode::End { reset }) => {
                     words.push(if reset { "reset" } else { "end" }.into())
                 }
+                Some(FromNode::Promise(id)) => self.node.send(&encoded(&FromProxy::Echo(id))).await,
                 Some(_) => {}
                 None => words.push(word(kind, &body)),
             }
@@ -146,6 +148,38 @@ fn a_ticket_needs_its_seal_and_its_key_and_ends_the_session_that_it_resumes() {
         assert_eq!(second.resume(b"").await, "");
         assert_eq!(first.node.replies().await, "closed");
         assert_eq!(second.say("SELECT session_user").await, "T D(app) C Z(I)");
+    });
+}
+
+#[test]
+fn one_ticket_gives_one_seat_however_often_it_is_shown() {
+    with_app(async |address, key, _| {
+        let (kept, mut sessions) = (Session::log_in(address, key, "app").await.kept, Vec::new());
+        for _ in 0..3 {
+            let mut session = Session::claim(address, key, &kept).await;
+            session.resume(b"").await;
+            assert_eq!(session.say("SELECT 1").await, "T D(1) C Z(I)");
+            sessions.push(session);
+        }
+        for session in &mut sessions[..2] {
+            let end = baton_host::timeout(Duration::from_secs(1), session.node.replies()).await;
+            assert_eq!(end.expect("it has two seats"), "closed");
+        }
+        assert_eq!(sessions[2].say("SELECT 1").await, "T D(1) C Z(I)");
+    });
+}
+
+#[test]
+fn a_seat_ends_the_other_candidates_for_it() {
+    with_app(async |address, key, _| {
+        let (kept, mut sessions) = (Session::log_in(address, key, "app").await.kept, Vec::new());
+        for _ in 0..2 {
+            sessions.push(Session::claim(address, key, &kept).await);
+            sessions.last_mut().unwrap().resume(b"").await;
+        }
+        assert_eq!(sessions[0].say("SELECT 1").await, "T D(1) C Z(I)");
+        baton_host::sleep(Duration::from_millis(100)).await;
+        assert_eq!(sessions[1].say("SELECT 1").await, "", "it has ended");
     });
 }
 
@@ -253,8 +287,19 @@ fn state_that_is_made_up_gives_no_rights() {
         operator.ask(&query("ALTER ROLE app NOSUPERUSER")).await;
         app = Session::claim(address, key, &app.kept).await;
         app.resume(b"").await;
-        assert_eq!(app.say("SHOW deadlock_timeout").await, "T D(1s) C Z(I)");
+        assert_eq!(app.say("SHOW deadlock_timeout").await, "T D(1h) C Z(I)");
         assert_eq!(app.say("SHOW is_superuser").await, "T D(off) C Z(I)");
+
+        // Its voucher is of no use to another session, or for another value.
+        let other = Session::log_in(address, key, "app").await.kept;
+        let borrowed = Kept { state: app.kept.state.clone(), ..other };
+        let mut altered = app.kept;
+        let settings = altered.state.get_mut(&b"s"[..]).unwrap();
+        let at = settings.windows(2).position(|it| it == b"1h").unwrap();
+        settings[at] = b'2';
+        for kept in [borrowed, altered] {
+            assert_eq!(Session::claim(address, key, &kept).await.resume(b"").await, "E(57P01) end");
+        }
     });
 }
 

@@ -371,12 +371,13 @@ impl Session {
 
     /// The same, if the node has failed.
     pub fn lose_node(&mut self) -> Result<(), Ending> {
-        if let Attachment::Seated(life) = self.node
-            && !self.requests.unanswered.is_empty()
-        {
-            rare!("proxy: a node is lost with requests");
-            self.suspect = Some(life);
+        if !self.requests.unanswered.is_empty() {
+            // A node of 0.9.0 runs them without waiting to hear that its first note has arrived.
             self.tried = self.requests.unanswered.end;
+            if let Attachment::Seated(life) = self.node {
+                rare!("proxy: a node is lost with requests");
+                self.suspect = Some(life);
+            }
         }
         self.detach()
     }

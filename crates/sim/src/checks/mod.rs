@@ -41,6 +41,8 @@ pub enum Checker {
     Interface,
     /// A connection to a proxy outlasts its node, and a transaction that is sent whole is run again.
     Continuity,
+    /// No session is seated twice.
+    Seats,
     /// A listener hears of every commit once, whole and in the same order as the others.
     Notifications,
     /// A slot gives every commit after its snapshot once, whole and in order, and is never lost to a fault.

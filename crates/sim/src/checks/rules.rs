@@ -22,6 +22,8 @@
 //! | `spares` | life, laggards | A member has been told to spare those. |
 //! | `plans-among` | life, members | The planner's view, for the plan that follows. |
 //! | `homes`, `territories` | life, owners | The planner gives out those. |
+//! | `session-seated` | life, origin, connection | A session behind a proxy goes on at this connection. |
+//! | `session-unseated` | origin, connection | It does so no more. |
 //! | `request-given-up` | process ID, secret, three lives | A proxy says that those have died under a request. |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -143,6 +145,8 @@ struct Rules {
     logs: HashMap<u64, Log>,
     blocks: HashMap<u64, Block>,
     planners: HashMap<u64, Planner>,
+    /// The life and the connection of each session's seat, by its origin.
+    seats: HashMap<u64, (u64, u64)>,
 }
 
 pub(crate) fn watch(cluster: &Rc<Cluster>) {
@@ -232,6 +236,21 @@ impl Rules {
                     have_died,
                     "a request is given up for lives {a}, {b} and {c}"
                 );
+            }
+            ("session-seated", &[life, origin, connection]) if !self.view.fences(life) => {
+                let other = self.seats.insert(origin, (life, connection));
+                let is_alone = other.is_none_or(|(life, _)| self.view.fences(life));
+                require!(
+                    Checker::Seats,
+                    is_alone,
+                    "life {life} seats a session that {other:?} has"
+                );
+            }
+            ("session-seated", _) => {}
+            ("session-unseated", &[origin, connection]) => {
+                if self.seats.get(&origin).is_some_and(|seat| seat.1 == connection) {
+                    self.seats.remove(&origin);
+                }
             }
             // A backup may fail for this, and the database loses nothing.
             ("hold-lapsed" | "logs-paused", _) => {}

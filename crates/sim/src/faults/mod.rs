@@ -72,6 +72,7 @@ const BLOCK_SERVER_OUTAGES: &[Fault] =
     faults![zone_outage: 6, slice_outage: 6, slice_and_node_outage: 6];
 const OF_PROXIES: &[Fault] = faults![
     restart_proxy: 2, pause_proxy: 1, cut_proxy_from_node: 3, reset_proxy_connections: 5,
+    strand_resumptions: 2,
 ];
 const SHIFTS: &[Fault] = faults![crash_host: 1, slow_node: 1];
 const LAGGARDS: &[Fault] = faults![lagging_node: 1];

@@ -78,6 +78,19 @@ impl Injector {
         self.last_and_heal(links).await;
     }
 
+    /// One node takes sessions that the proxy, which doesn't hear of that, then resumes on another.
+    pub async fn strand_resumptions(&self) {
+        let (proxy, node) = (self.any_proxy().machine, self.any_node());
+        node.link_to(proxy).hold();
+        for other in self.cluster.machines().into_iter().filter(|&it| it != node) {
+            proxy.link_to(other).reset_connections();
+        }
+        sleep(millis(5..50)).await;
+        proxy.link_to(node).hold();
+        sleep(Duration::from_secs(3)).await;
+        self.last_and_heal(vec![node.link_to(proxy), proxy.link_to(node)]).await;
+    }
+
     /// Sessions resume while their old nodes are still running their commits.
     pub async fn reset_proxy_connections(&self) {
         for _ in 0..=below(8) {

@@ -1,5 +1,6 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
+mod cancels;
 mod databases;
 mod desertions;
 mod line;

@@ -17,13 +17,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::cancels::names_of_cancel;
 use super::pids::Lane;
 use super::placement::{Advice, Crowd, Placement, Report};
 use super::registry::{Detail, MOVING_TIME, Presence};
 use super::roster::{Roster, Whereabouts};
 use super::{
-    Activity, Costs, DatabaseUsage, Engine, Registry, Signal, StatementKind, StatementTable,
-    UsageTable, WaitTable, Waits, Which, Worker,
+    Activity, Costs, DatabaseUsage, Engine, Handle, Registry, Signal, StatementKind,
+    StatementTable, UsageTable, WaitTable, Waits, Which, Worker,
 };
 use crate::CancelKey;
 
@@ -70,6 +71,11 @@ pub(crate) enum Question {
     Databases,
     /// From level 3.
     Unforwarded,
+    /// End the resumptions of this session that are still arriving. From level 4.
+    DismissCandidates {
+        pid: i32,
+        origin: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,6 +150,8 @@ pub(crate) struct Peers {
     pub(super) noted_listing: tokio::sync::OnceCell<()>,
     pub(super) lacks_entries: tokio::sync::Notify,
     pub(super) roll_key: baton_wire::Secret,
+    /// Seals the settings that a session's role could not give itself on its next node.
+    pub voucher_key: baton_wire::Secret,
     pub(super) cache: Cache,
     pub(super) database: Database,
     pub(super) sessions: Arc<Registry>,
@@ -182,6 +190,7 @@ impl Peers {
             noted_listing: Default::default(),
             lacks_entries: Default::default(),
             roll_key: life.secret().for_purpose("roll"),
+            voucher_key: life.secret().for_purpose("settings"),
             cache,
             database: database.clone(),
             sessions,
@@ -277,6 +286,37 @@ impl Peers {
         Ok(!is_buried && !self.database.has_stored_ending(origin).await?)
     }
 
+    /// A proxy that keeps its rules leaves no other seat, but any client can show one ticket again and again.
+    /// Of two seats, at least one finds the other.
+    pub fn release_other_seats(self: &Arc<Self>, session: &Arc<Handle>, own: u64) {
+        let (peers, session) = (self.clone(), session.clone());
+        self.life.spawn(async move {
+            let (pid, origin) = (session.key.pid, session.activity.lock().origin);
+            let clear = async |member| {
+                let found = peers.ask(member, Question::Sessions(Which::Pid(pid))).await;
+                let mut seats = found.map(Answer::into_sessions).unwrap_or_default();
+                seats.retain(|it| it.origin == origin);
+                // A candidate may be its heir, which has run nothing yet, and is resumed once more.
+                if seats.iter().any(|it| it.detail.presence == Presence::Arriving)
+                    && peers.life.view().level >= Level::FOURTH
+                    && !session.has(Signal::Release)
+                {
+                    baton_host::observe!("written-at", Level::FOURTH.0.into());
+                    peers.ask(member, Question::DismissCandidates { pid, origin }).await;
+                }
+                // A seat that was found while this one lasted can't be its heir.
+                seats.retain(|it| it.detail.presence == Presence::Seated && !session.has_ended());
+                let others = seats.iter().filter_map(Activity::connection).filter(|&it| it != own);
+                join_all(others.map(|connection| {
+                    baton_host::rare!("proxy: a second seat is released");
+                    peers.ask(member, Question::Release { pid, connection })
+                }))
+                .await;
+            };
+            join_all(peers.life.view().lives().map(clear)).await;
+        });
+    }
+
     /// For whoever is waiting to drop the session's temporary objects.
     pub fn announce_return(self: &Arc<Self>, origin: u64) {
         let peers = self.clone();
@@ -345,16 +385,22 @@ impl Peers {
         let mut found = self.sessions.find(pid);
         // One that is arriving has no statement yet, and would forget the cancel.
         found.retain(|it| terminate || !it.is_arriving());
+        let cancelled = found.iter().filter(|_| !terminate).flat_map(|it| names_of_cancel(it));
+        let cancelled = Vec::from_iter(cancelled);
         for session in &found {
             if terminate { session.send(Signal::Terminate) } else { session.cancel() }
         }
         // A proxy may never hear of the end, and bring the session back once this life is gone.
-        let ended = match found.iter().find(|it| terminate && it.is_resumable()) {
-            Some(session) => vec![(pid, session.activity.lock().origin)],
+        let stored = match found.iter().find(|it| terminate && it.is_resumable()) {
+            Some(session) => {
+                let origin = session.activity.lock().origin;
+                self.end_for_good(vec![(pid, origin)]).await
+            }
             None if found.is_empty() => return Answer::Gone,
-            None => return Answer::Done,
+            None if cancelled.is_empty() => return Answer::Done,
+            None => self.store_cancel(cancelled).await,
         };
-        match self.end_for_good(ended).await {
+        match stored {
             Ok(()) => Answer::Done,
             Err(error) => Answer::Failed(error.to_string()),
         }
@@ -418,6 +464,10 @@ impl Peers {
                 } else {
                     Answer::Gone
                 }
+            }
+            Question::DismissCandidates { pid, origin } => {
+                self.sessions.find(pid).iter().for_each(|it| it.dismiss_if_arriving(origin));
+                Answer::Done
             }
             Question::Cancel { pid, secret } => {
                 match self.sessions.cancel(CancelKey { pid, secret }) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use baton_continuity::LONGEST_DELAY;
@@ -140,6 +140,8 @@ pub(crate) struct Handle {
     signal: AtomicU8,
     has_ticket: AtomicBool,
     pub enrolment: Enrolment,
+    /// Behind a proxy: how far its last note has answered, and the last one between two exchanges.
+    pub noted: [AtomicU64; 2],
     /// Its proxy's machine has fallen silent, so the end of its connection says nothing of that proxy.
     pub is_cut_off: AtomicBool,
     ended: SetOnce<()>,
@@ -191,7 +193,7 @@ pub(crate) enum Presence {
     /// No node has it.
     #[default]
     Absent,
-    /// It is being resumed, and has none of its state yet.
+    /// It is being resumed, and its proxy has yet to say that it goes on there.
     Arriving,
 }
 
@@ -326,7 +328,7 @@ impl Registry {
 
     /// A statement that runs without a snapshot is shown with the `horizon`.
     pub fn report(&self, wanted: Which, horizon: Timestamp) -> Vec<Activity> {
-        let mut handles = self.all();
+        let mut handles = if let Which::Pid(pid) = wanted { self.find(pid) } else { self.all() };
         if let Which::All = wanted {
             handles.extend(self.sessions.lock().guests.values().cloned());
         }
@@ -404,7 +406,7 @@ impl Registry {
 
 impl Handle {
     fn new(key: CancelKey, number: u64, activity: Activity) -> Arc<Self> {
-        let (waker, canceller, signal, ended, enrolment, is_cut_off) = Default::default();
+        let (waker, canceller, signal, ended, enrolment, is_cut_off, noted) = Default::default();
         Arc::new(Self {
             key,
             number,
@@ -415,6 +417,7 @@ impl Handle {
             activity: Mutex::new(activity),
             signal,
             enrolment,
+            noted,
             is_cut_off,
             ended,
         })
@@ -431,6 +434,18 @@ impl Handle {
 
     pub fn is_arriving(&self) -> bool {
         self.activity.lock().detail.presence == Presence::Arriving
+    }
+
+    pub fn dismiss_if_arriving(&self, origin: u64) {
+        // It can't take its seat under this lock.
+        let activity = self.activity.lock();
+        if (activity.origin, activity.detail.presence) == (origin, Presence::Arriving) {
+            self.send(Signal::Release);
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.initialized()
     }
 
     pub fn note_ticket(&self) {

@@ -139,7 +139,7 @@ impl Peers {
     }
 
     /// Runs `work` to its end, though its caller may stop waiting.
-    async fn to_the_end(
+    pub(super) async fn to_the_end(
         self: &Arc<Self>,
         work: impl AsyncFnOnce(&Self) -> Result<()> + 'static,
     ) -> Result<()> {

@@ -287,7 +287,7 @@ impl Environment {
                 }
                 Question::Interrupt { pid, .. } => sql_error!(
                     IO_ERROR,
-                    "node {node} has ended session {pid}, but could not store that: {cause}"
+                    "node {node} has signalled session {pid}, but could not store that: {cause}"
                 )
                 .with_detail(
                     "If its proxy is cut off, that may resume it once the node has stopped.",

@@ -55,7 +55,7 @@ pub(crate) use output::write_value;
 use parting::{check_signal, leaving};
 pub(crate) use proxied::lost;
 use proxied::{Forerunner, Notes, Sequel, Stage, Work};
-pub use proxied::{Identity, Reminders, Resumption, kept_text};
+pub use proxied::{Identity, Refusal, Reminders, Resumption, kept_text};
 pub use replication::is_for_replication;
 use replies::Verdict;
 pub use resets::is_reset_text;
@@ -127,7 +127,7 @@ impl Conversation<'_> {
             Box::pin(self.take_over(forerunner)).await?;
         } else {
             if self.link.notes.is_some() {
-                Box::pin(self.runner.env.service.peers.enrol(&local.handle)).await;
+                Box::pin(self.sit_down()).await;
             }
             self.link.reply(Reply::BackendKey(local.handle.key));
             self.link.send_notices();

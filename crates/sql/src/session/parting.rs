@@ -28,7 +28,7 @@ pub(super) fn check_signal(env: &Environment) -> Outcome {
     match env.local.handle.has(Signal::Release) {
         true if env.local.handle.has(Signal::Strand) => Err(Stop::Fatal(
             terminated("its node was lost, and it can't go on elsewhere").with_detail(
-                "It had a session-level advisory lock, a held cursor or too much state, or had been told to end.",
+                "It had a session-level advisory lock, a held cursor, too much state or a setting that its role may not choose, or had been told to end.",
             ),
         )),
         true if env.local.handle.has(Signal::Expire) => Err(Stop::Fatal(sql_error!(
@@ -129,9 +129,8 @@ impl Conversation<'_> {
 
     /// Has the session's temporary objects dropped, unless it goes on elsewhere. A client may take its
     /// end to mean that they are gone, so this waits a moment for that.
-    async fn leave_temporaries(&mut self, stop: &Stop) {
+    async fn leave_temporaries(&mut self, is_resumable: bool) {
         let env = &self.runner.env;
-        let is_resumable = self.is_resumable(stop);
         let (session, database) = (env.local.handle.activity.lock().origin, env.access.database());
         let left = Temporary { session, database, is_resumable, ..Temporary::default() };
         let ending = (!is_resumable).then_some(env.local.handle.key.pid);
@@ -146,17 +145,23 @@ impl Conversation<'_> {
     pub(super) async fn end(mut self, stop: Stop) {
         self.link.take_back_unconfirmed();
         self.runner.block.roll_back();
-        if self.runner.env.access.may_see_temporary() {
-            Box::pin(self.leave_temporaries(&stop)).await;
-        }
         let env = &self.runner.env;
-        if self.is_resumable(&stop) {
-            let connection = env.connection.handle().connection();
+        let (connection, is_candidate) =
+            (env.connection.handle().connection(), env.local.handle.is_arriving());
+        let mut is_resumable = self.is_resumable(&stop);
+        let mut goes_on = is_resumable && !env.local.handle.has(Signal::Terminate);
+        if is_candidate && !goes_on && !Box::pin(self.is_end_heard()).await {
+            (is_resumable, goes_on) = (true, true);
+        }
+        if env.access.may_see_temporary() {
+            Box::pin(self.leave_temporaries(is_resumable)).await;
+        }
+        if is_resumable {
             env.local.engine.sessions.note_moving(connection, env.access.database());
         }
-        if self.link.notes.is_some() {
+        if self.link.notes.is_some() && !(is_candidate && goes_on) {
             let origin = env.local.handle.activity.lock().origin;
-            let goes_on = self.is_resumable(&stop) && !env.local.handle.has(Signal::Terminate);
+            baton_host::observe!("session-unseated", origin, connection);
             let is_dropped = !self.is_handed_over(&stop)
                 && !env.local.handle.is_cut_off.load(Ordering::Relaxed)
                 && env.service.peers.has_roll();
@@ -179,7 +184,7 @@ impl Conversation<'_> {
         } else if self.link.notes.is_some()
             && (matches!(stop, Stop::Fatal(_)) || env.local.handle.has(Signal::Terminate))
         {
-            env.local.engine.sessions.bury(env.connection.handle().connection());
+            env.local.engine.sessions.bury(connection);
         }
         if let Some(error) = self.last_word(stop) {
             self.link.reply(Reply::Fatal(&error));

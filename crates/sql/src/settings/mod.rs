@@ -308,17 +308,7 @@ impl Settings {
 
     /// Fails unless the role may choose this setting's value.
     pub fn require_right(role: Oid, name: &str, directory: &Directory) -> Result<()> {
-        if [
-            "deadlock_timeout",
-            Audited::SETTING,
-            "plpgsql.variable_conflict",
-            "session_replication_role",
-            KEEP_SIZE,
-        ]
-        .iter()
-        .any(|it| it.eq_ignore_ascii_case(name))
-            && !directory.is_superuser(role)
-        {
+        if is_privileged(name) && !directory.is_superuser(role) {
             let denied = format!("permission denied to set parameter \"{name}\"");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
         }
@@ -450,6 +440,18 @@ impl Settings {
         self.current = self.lasting.clone();
         self.modes = self.current.default_modes;
     }
+}
+
+/// Whether only a superuser may choose the setting's value.
+fn is_privileged(name: &str) -> bool {
+    let names = [
+        "deadlock_timeout",
+        Audited::SETTING,
+        "plpgsql.variable_conflict",
+        "session_replication_role",
+        KEEP_SIZE,
+    ];
+    names.iter().any(|it| it.eq_ignore_ascii_case(name))
 }
 
 fn role_named(directory: &Directory, name: &str) -> Result<Oid> {

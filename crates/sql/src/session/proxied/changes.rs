@@ -20,6 +20,8 @@ use crate::runner::{Kept, Outcome, Stop};
 use crate::settings::Settings;
 
 const SETTINGS: u8 = b's';
+/// From level 4: those settings that only a superuser may choose, sealed with the session's origin.
+const VOUCHER: u8 = b'v';
 const DRAWN: u8 = b'd';
 /// A time that the client has seen, and storage may not have.
 const TIME: u8 = b'c';
@@ -49,6 +51,8 @@ pub(super) struct Change {
 #[derive(Default)]
 pub(super) struct Noted {
     settings: Option<Settings>,
+    /// This node has vouched for them. An earlier one may have used a secret that is being replaced.
+    pub is_vouched_for: bool,
     has_temporaries: bool,
     key: Option<(i32, bool)>,
     pub subscription: Option<Subscription>,
@@ -69,6 +73,16 @@ impl Change {
 
     pub fn of_time(shown: i64) -> Self {
         Self::encoded(&[TIME], |out| baton_wire::encode(&shown, out))
+    }
+
+    fn of_voucher(env: &Environment, settings: &Settings) -> Self {
+        let privileged = Vec::from_iter(settings.privileged());
+        Self::encoded(&[VOUCHER], |out| {
+            if !privileged.is_empty() {
+                let origin = env.local.handle.activity.lock().origin;
+                *out = env.service.peers.voucher_key.seal(&(origin, privileged));
+            }
+        })
     }
 
     fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
@@ -109,8 +123,13 @@ impl Noted {
     pub fn changes(&self, env: &Environment, settings: &Settings) -> Vec<Change> {
         let state = &env.session;
         let (mut changes, drawn) = (Vec::new(), state.drawn.borrow());
-        if !self.settings.as_ref().is_some_and(|noted| noted.lasts_as(settings)) {
+        let level = env.service.life.view().level;
+        let are_noted = self.settings.as_ref().is_some_and(|noted| noted.lasts_as(settings));
+        if !are_noted {
             changes.push(Change::encoded(&[SETTINGS], |out| settings.encode_lasting(out)));
+        }
+        if !(are_noted && self.is_vouched_for) && level >= Level::FOURTH {
+            changes.push(Change::of_voucher(env, settings));
         }
         if !drawn.is_noted {
             changes.push(Change::encoded(&[DRAWN], |out| baton_wire::encode(&*drawn, out)));
@@ -124,7 +143,6 @@ impl Noted {
                 out.extend(env.temporaries.exist().then_some(1))
             }));
         }
-        let level = env.service.life.view().level;
         let handle = &env.local.handle;
         let key = (handle.first_secret.load(Ordering::Relaxed), handle.enrolment.is_stored());
         if self.key != Some(key) && level >= Level::THIRD {
@@ -153,6 +171,8 @@ impl Noted {
                 state.statements.note_sent(name, value.as_deref().unwrap_or_default());
             } else if key[..] == [KEY] {
                 self.key = value.as_ref().and_then(|it| baton_wire::decode(it).ok());
+            } else if key[..] == [VOUCHER] {
+                self.is_vouched_for = true;
             } else if key[..] == [TEMPORARIES] {
                 self.has_temporaries = value.as_ref().is_some_and(|it| !it.is_empty());
             }
@@ -236,11 +256,12 @@ pub(super) fn restore(
 ) -> Result<()> {
     let state = &env.session;
     let malformed = || sql_error!(PROTOCOL_VIOLATION, "the session's state is malformed");
-    let mut settings = None;
+    let (mut settings, mut voucher) = (None, Vec::new());
     for Change { key, value } in changes {
         let value = value.clone().filter(|value| !value.is_empty());
         match (&key[..], value) {
             ([SETTINGS], value) => settings = value,
+            ([VOUCHER], value) => voucher = value.unwrap_or_default().into(),
             ([DRAWN], value) => {
                 let drawn = value.map(|it| baton_wire::decode(&it).map_err(|_| malformed()));
                 state.drawn.replace(drawn.transpose()?.unwrap_or_default());
@@ -265,7 +286,10 @@ pub(super) fn restore(
         }
     }
     if let Some(encoded) = settings {
-        state.settings.replace(Settings::restore(&encoded, user, directory)?);
+        let opened = env.service.peers.voucher_key.open::<(u64, Vec<_>)>(&mut voucher);
+        let own = opened.filter(|it| it.0 == env.local.handle.activity.lock().origin);
+        let vouched = own.map(|it| it.1).unwrap_or_default();
+        state.settings.replace(Settings::restore(&encoded, &vouched, user, directory)?);
     }
     Ok(())
 }

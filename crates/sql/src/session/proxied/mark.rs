@@ -86,7 +86,8 @@ pub(super) enum Doubt {
 }
 
 impl Mark {
-    /// What a node has its proxy echo before a second commit with no note since the first.
+    /// What a node has its proxy echo before a second commit with no note since the first. An echo replaces
+    /// the last one, and only this one clears no doubt. So a node that refuses the session asks for it too.
     pub fn promise_of_several(&self) -> u64 {
         self.promise | 1
     }

@@ -8,6 +8,7 @@
 //! - `notes`: telling the proxy of both, and keeping the reply of each commit.
 //! - `reminders`: a listener's position between notes.
 //! - `resume`: going on from there.
+//! - `seat`: waiting for the proxy to say that it goes on here.
 //! - `affinity`, `loyalty`: the node that it would do best on.
 
 mod affinity;
@@ -17,6 +18,7 @@ mod mark;
 mod notes;
 mod reminders;
 mod resume;
+mod seat;
 
 pub use changes::kept_text;
 pub(super) use mark::{Stage, Work};
@@ -24,14 +26,15 @@ pub(super) use notes::{Notes, Sequel};
 pub use reminders::Reminders;
 pub(super) use resume::Forerunner;
 pub(crate) use resume::lost;
-pub use resume::{Identity, Resumption};
+pub use resume::{Identity, Refusal, Resumption};
 
 use std::time::Duration;
 
 use super::Conversation;
 use super::listening::POSITION_PERIOD;
 use crate::Request;
-use crate::runner::Outcome;
+use crate::environment::Environment;
+use crate::runner::{Outcome, Stop};
 
 /// How many times within its `transaction_timeout` the proxy is told the age of a block that has only begun.
 const AGE_NOTES: u32 = 16;
@@ -51,6 +54,11 @@ impl Conversation<'_> {
     pub(super) async fn prepare_request(&mut self) -> Outcome {
         let (runner, link) = (self.runner, &mut self.link);
         let is_sync = matches!(link.requests.front(), Some(Request::Sync));
+        if link.is_rerun_next() && link.is_at_note() {
+            let Environment { service, local, .. } = &*runner.env;
+            let asking = service.peers.was_cancelled(&local.handle, link.requests.taken());
+            link.notes().carried.is_cancelled |= Box::pin(asking).await.or(Err(Stop::Evicted))?;
+        }
         if !is_sync && std::mem::take(&mut link.notes().carried.is_cancelled) {
             runner.env.local.handle.cancel();
         }

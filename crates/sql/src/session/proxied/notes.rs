@@ -2,12 +2,14 @@
 
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
 use baton_host::{Instant, planted, rare};
+use baton_model::Level;
 use baton_model::waits::Cause;
 use baton_transactions::{Promises, ReceiptKey, Xid};
 use baton_values::{Oid, Result, Text};
@@ -19,13 +21,13 @@ use super::changes::{Change, Noted};
 use super::mark::{Mark, Stage, Standing, Work};
 use super::reminders::LastNote;
 use super::resume::Ticket;
-use crate::engine::{Signal, Whereabouts};
+use crate::engine::Signal;
 use crate::environment::Environment;
 use crate::runner::{Outcome, Runner, Stop};
 use crate::session::Link;
 use crate::session::parting::check_signal;
 use crate::settings::Settings;
-use crate::{CancelKey, Proxy, Reply, TransactionStatus};
+use crate::{CancelKey, Disconnected, Proxy, Reply, TransactionStatus, Word};
 
 /// A commit with more to say keeps nothing, and its client is reset if the reply is lost.
 const MAX_RECEIPT_BYTES: usize = 40 << 10;
@@ -177,6 +179,16 @@ impl Link<'_> {
         self.client.proxy().expect("the session is behind a proxy")
     }
 
+    pub(super) fn poll_word(
+        &mut self,
+        cx: &mut Context<'_>,
+        promise: u64,
+    ) -> Poll<Result<Word, Disconnected>> {
+        self.runner.env.connection.note_arrival();
+        let proxy = self.client.proxy().expect("the session is behind a proxy");
+        proxy.poll_word(cx, promise, &mut self.requests)
+    }
+
     /// Whether no request has been taken since the last note.
     pub(in crate::session) fn is_at_note(&mut self) -> bool {
         self.requests.taken() == self.notes().answered
@@ -237,6 +249,7 @@ impl Link<'_> {
             || env.local.handle.has(Signal::Terminate)
             || !self.notes().noted.is_complete()
             || env.session.statements.would_change_meaning(level, &settings.lasting)
+            || level < Level::FOURTH && settings.needs_voucher(&env.access.directory())
             // A cursor is out of sight while it is read.
             || stage.is_within_request() && self.notes().is_tied();
         let is_reported =
@@ -289,11 +302,11 @@ impl Link<'_> {
         if let Some(ticket) = &ticket {
             // A receipt is of use only to a proxy that has the note before it, and so this ticket.
             notes.promises.encrypt_with(ReceiptKey::of_ticket(ticket));
-            let news = Whereabouts::seated(&env.local.handle.activity.lock());
-            env.service.peers.tell_keepers(news);
         }
         let CancelKey { pid, secret } = env.local.handle.key;
         let is_busy = stage != Stage::Ready;
+        let noted = &env.local.handle.noted[..if is_busy { 1 } else { 2 }];
+        noted.iter().for_each(|it| it.store(answered, Ordering::Relaxed));
         let note = Note {
             answered,
             is_busy,

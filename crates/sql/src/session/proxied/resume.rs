@@ -3,7 +3,9 @@
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use baton_catalog::{Directory, ScramVerifier};
@@ -12,18 +14,19 @@ use baton_host::{planted, rare};
 use baton_model::LifeId;
 use baton_transactions::{ReceiptKey, Settlement};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
+use futures::future::select;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Belongings, Change, ENTRY_BYTES, restore, was_enrolled};
 use super::mark::{Doubt, Mark, Stage, Standing, Work};
 use super::notes::{Notes, Receipt, heading};
-use crate::engine::{Presence, Signal};
+use crate::engine::{Peers, Signal};
 use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
-use crate::session::parting::{PARTING_SILENCE, check_signal};
+use crate::session::parting::check_signal;
 use crate::session::{Conversation, Session};
 use crate::settings::Settings;
-use crate::{Engine, Request, Requests, TransactionStatus};
+use crate::{Engine, Request, Requests, TransactionStatus, Word};
 
 /// Whose a session is, and where it was. A node believes it only under the cluster's seal.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +56,10 @@ pub(super) struct Ticket {
 }
 
 impl Ticket {
+    pub fn is_sent(&self) -> bool {
+        self.is_sent
+    }
+
     pub fn take_unsent(&mut self) -> Option<Vec<u8>> {
         (!std::mem::replace(&mut self.is_sent, true)).then(|| (self.seal)(&self.identity))
     }
@@ -70,6 +77,24 @@ pub struct Resumption {
     tried: u64,
     is_cancelled: bool,
     waited: Duration,
+}
+
+/// Why no node would resume a session. The claim may be a stray, of one that lives on under a newer ticket.
+pub struct Refusal {
+    pub why: &'static str,
+    /// Its client could take an error for the failure of something that has committed.
+    pub is_in_doubt: bool,
+    /// For the proxy to echo.
+    pub promise: u64,
+    peers: Arc<Peers>,
+    session: (i32, u64),
+}
+
+impl Refusal {
+    /// Keeps the session from being listed until it is overdue.
+    pub async fn end_session(self, _: Word) {
+        let _or_it_lapses = self.peers.end_for_good(vec![self.session]).await;
+    }
 }
 
 /// The session that a new one takes over from.
@@ -122,11 +147,6 @@ impl Resumption {
             waited,
         })
     }
-
-    /// Whether its client could take an error for the failure of something that has committed.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt != Doubt::Nothing || self.mark.standing.has_committed
-    }
 }
 
 impl Engine {
@@ -136,28 +156,26 @@ impl Engine {
         identity: Identity,
         kept: Resumption,
         seal: impl Fn(&Identity) -> Vec<u8> + 'static,
-    ) -> Result<Session> {
+    ) -> Result<Result<Session, Refusal>> {
         let (service, directory) = self.admit().await?;
         if identity.cluster != service.life.database() {
             return Err(sql_error!(CANNOT_CONNECT_NOW, "this node serves another database"));
         }
         let (peers, former) = (service.peers.clone(), (identity.pid, identity.origin));
-        let refuse = async |why: &str| {
-            // Or else it would be listed until it is overdue.
-            if peers.has_roll() {
-                let _or_it_lapses = peers.end_for_good(vec![former]).await;
-            }
-            Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{why}"))
+        let refuse = |why| {
+            let is_in_doubt = kept.doubt != Doubt::Nothing || kept.mark.standing.has_committed;
+            let promise = kept.mark.promise_of_several();
+            Ok(Err(Refusal { why, is_in_doubt, promise, peers, session: former }))
         };
         let role = directory
             .role(identity.role)
             .filter(|role| role.login && digest_of(role.password.as_ref()) == identity.password);
         let Some(role) = role else {
             let why = "Its role has been dropped, has a new password, or may no longer log in.";
-            return refuse(why).await;
+            return refuse(why);
         };
         let Some(database) = directory.find_database(identity.database) else {
-            return refuse("Its database has been dropped.").await;
+            return refuse("Its database has been dropped.");
         };
         // Whoever keeps it out with a lock on the database must count it, now and until its next try.
         self.sessions.note_moving(identity.connection, database.oid);
@@ -165,7 +183,7 @@ impl Engine {
         self.sessions.note_moving(identity.connection, database.oid);
         let env = match entered.as_ref().map_err(|error| error.state) {
             Err(SqlState::INSUFFICIENT_PRIVILEGE | SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
-                return refuse("Its role may no longer connect to its database.").await;
+                return refuse("Its role may no longer connect to its database.");
             }
             _ => entered?,
         };
@@ -177,7 +195,8 @@ impl Engine {
             (activity.client, activity.connected) = (identity.client, identity.connected);
         }
         let session = Session::direct(env).with_ticket(identity.password, seal);
-        Ok(Session { forerunner: Some(Forerunner { identity, kept, directory }.into()), ..session })
+        let forerunner = Some(Forerunner { identity, kept, directory }.into());
+        Ok(Ok(Session { forerunner, ..session }))
     }
 }
 
@@ -230,8 +249,8 @@ impl Session {
 }
 
 impl Conversation<'_> {
-    /// Until this sends its note, the proxy can resume the forerunner on yet another node. That is
-    /// what [`Stop::Evicted`] leads to.
+    /// Until this has its [seat](super::seat), the proxy can resume the forerunner on yet another node.
+    /// That is what [`Stop::Evicted`] leads to.
     pub(in crate::session) async fn take_over(&mut self, forerunner: Box<Forerunner>) -> Outcome {
         let Forerunner { identity, mut kept, directory } = *forerunner;
         let env = &self.runner.env;
@@ -273,6 +292,7 @@ impl Conversation<'_> {
         restore(&kept.state)?;
         let settings = env.session.settings.borrow().clone();
         self.link.notes().noted.record(&mut kept.state, env, settings);
+        self.link.notes().noted.is_vouched_for = false;
 
         self.link.notes().carried.tried = kept.tried;
         if let Settlement::Committed(receipt) = settlement {
@@ -313,10 +333,6 @@ impl Conversation<'_> {
         }
         standing.is_tied |= !belongings.claim(env).await?;
         standing.is_tied |= kept.lacks_state;
-        handle.activity.lock().detail.presence = Presence::Seated;
-        if !handle.enrolment.is_stored() {
-            peers.enrol(handle).await;
-        }
         self.stand_at(standing).await
     }
 
@@ -336,7 +352,16 @@ impl Conversation<'_> {
             }
             Some(())
         };
-        let _leaves_either_way = baton_host::timeout(PARTING_SILENCE, renewal).await;
+        let released = poll_fn(|cx| {
+            env.local.handle.waker.register(cx.waker());
+            if check_signal(env).is_err() || planted!("renewal-gives-up") {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        });
+        // The next node could not admit it without storage either.
+        select(pin!(renewal), pin!(released)).await;
     }
 
     /// Drops the requests that a receipt answers.
@@ -349,7 +374,7 @@ impl Conversation<'_> {
         if self.link.requests.taken() == position { Ok(()) } else { Err(Stop::Close) }
     }
 
-    /// Puts the session where its client believes it to be, and sends the first note.
+    /// Puts the session where its client believes it to be, sends the first note, and takes the seat.
     async fn stand_at(&mut self, standing: Standing) -> Outcome {
         let Runner { env, block } = self.runner;
         let Standing { stage, work, has_committed, .. } = standing;
@@ -368,15 +393,12 @@ impl Conversation<'_> {
             rare!("proxy: a session has moved to its hot rows");
             self.link.notes().affinity.settle_on(env.service.life.id());
         }
+        let idle_time = self.link.notes().carried.idle_time;
+        let spent = idle_time.saturating_add(env.local.rerun.get().unwrap_or_default());
         match work {
             Work::Nothing | Work::Reading | Work::Implicit => {}
             Work::Begun(modes) => {
-                env.begin_request(false);
                 env.session.settings.borrow_mut().modes = modes;
-                let idle_time = self.link.notes().carried.idle_time;
-                block.enter_late(
-                    idle_time.saturating_add(env.local.rerun.get().unwrap_or_default()),
-                )?;
                 block.set_status(TransactionStatus::InTransaction);
                 self.link.notes().has_only_begun = true;
             }
@@ -400,6 +422,7 @@ impl Conversation<'_> {
             // The error may have long to wait.
             self.link.serving = Some(stage);
             self.link.flush().await?;
+            self.take_seat().await?;
         }
         if stage.is_within_request() {
             self.fail(lost()).await?;
@@ -407,6 +430,16 @@ impl Conversation<'_> {
         match stage {
             Stage::InQuery | Stage::Ending => self.ready().await?,
             _ => self.link.flush().await?,
+        }
+        self.take_seat().await?;
+        // A block begins only now, since no listing would have shown a candidate's.
+        if block.status() == TransactionStatus::InTransaction {
+            env.begin_request(false);
+            block.enter_late(spent)?;
+            self.runner.show_pause();
+        } else if block.is_idle() && self.link.replies.is_ready() && !self.link.requests.is_empty()
+        {
+            self.pass_turnstile().await?;
         }
         if standing.is_tied && stage == Stage::Open {
             // A `Sync` still gets its answer.
