@@ -10,4 +10,4 @@
 
 **Test:** the proxy's `domains::a_moved_statement_describes_its_own_sessions_table`, which failed without the fix.
 
-**Left:** By reading, a portal that is described just after its session has changed its search path, or its table has been replaced, still gets the OIDs of its own last plan, once.
+A session's own last plan [did the same](portal-describes-another-tenants-table.md).

@@ -29,6 +29,18 @@ impl Dependencies {
         self.viewpoint == *viewpoint
     }
 
+    /// What a plan rests on, in terms that are the same on every node. Two plans of one text have the same
+    /// just if the earlier still held when the later was made.
+    pub fn basis(&self) -> impl serde::Serialize {
+        let Viewpoint { role, search_path, row_security, is_replica } = &*self.viewpoint;
+        let Recording { directory_version, locks, .. } = &self.recording;
+        let mut versions = Vec::from_iter(locks.iter().map(|it| (it.0, it.2.0)));
+        versions.sort_unstable();
+        versions.dedup();
+        let definitions = (directory_version.map(|it| it.0), self.generation.is_some(), versions);
+        (role, search_path, row_security, is_replica, definitions)
+    }
+
     /// Whether both plans are for the same role and search path, for any new snapshot, and from
     /// definitions that all sessions see.
     pub fn have_same_users(&self, other: &Self) -> bool {
@@ -69,6 +81,7 @@ impl Dependencies {
 pub(crate) struct Recording {
     /// As it was when the plan resolved its first name.
     directory: Arc<Directory>,
+    directory_version: Option<SchemaVersion>,
     locks: Vec<(u64, TableLock, SchemaVersion)>,
     pub row_types: Vec<Arc<RowType>>,
     /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
@@ -188,9 +201,10 @@ impl Access {
     /// that will read at `snapshot`, or else at one that is taken later.
     pub fn start_recording(&self, snapshot: Option<Timestamp>) {
         let (locks, row_types, absent, passed_over, since, only_for) = Default::default();
-        let directory = self.directory();
+        let (directory_version, directory) = self.directory.borrow().clone();
         self.recording.replace(Some(Recording {
             directory,
+            directory_version,
             locks,
             row_types,
             absent,

@@ -22,6 +22,7 @@ mod pids;
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "../../../pgwire/tests/protocol/raw.rs"]
 mod raw;
+mod readings;
 mod receipts;
 mod resets;
 mod stage;

@@ -260,6 +260,11 @@ impl Plan {
         digest(&Vec::from_iter(columns.iter().map(|it| (&*it.name, it.ty, it.typmod))))
     }
 
+    /// A digest of what its [`LiteralReading`] lasts for, if it has one.
+    pub(super) fn basis(&self) -> Option<u64> {
+        self.reading.as_ref().map(|_| digest(&self.dependencies.basis()))
+    }
+
     /// Takes the plan's locks, and says whether a statement that starts now may run it.
     pub fn holds(&self, env: &Environment) -> impl Future<Output = Result<bool>> {
         self.holds_at(env, env.next_snapshot())

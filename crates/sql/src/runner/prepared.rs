@@ -129,7 +129,8 @@ impl Prepared {
         }
         self.plan_bytes.set(plan.bytes);
         kept.replace(self.source.keep(plan.clone()));
-        if plan.reading != last.reading || domains_in(&plan) != domains_in(last) {
+        if plan.reading.is_some() || last.reading.is_some() || domains_in(&plan) != domains_in(last)
+        {
             env.session.statements.note_new_meaning(self);
         }
         Ok(plan)

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_model::Level;
-use baton_values::{Result, SqlError, Type, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, sql_error};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::names::{ByName, check_count};
 use super::prepared::{Domains, plan_again};
 use super::reading::LiteralReading;
-use super::{Caller, Outcome, Prepared, Runner, Source, Undo};
+use super::{Caller, Outcome, Plan, Prepared, Runner, Source, Undo};
 use crate::environment::Environment;
 use crate::settings::Values;
 
@@ -57,6 +57,22 @@ struct Definition<'a> {
 struct Meaning<Reading = LiteralReading> {
     reading: Option<Reading>,
     domains: Option<Domains>,
+}
+
+impl Meaning {
+    /// Release 0.9 reads one domain for each parameter and no more. So a reading's [basis](Plan::basis)
+    /// follows those, in two halves, and needs no level.
+    fn pack(mut domains: Domains, basis: Option<u64>) -> Domains {
+        domains.extend(basis.into_iter().flat_map(|it| [Some((it >> 32) as Oid), Some(it as Oid)]));
+        domains
+    }
+
+    fn take_basis(&mut self, parameters: usize) -> Option<u64> {
+        let domains = self.domains.as_mut()?;
+        let &[Some(high), Some(low)] = domains.get(parameters..)? else { return None };
+        domains.truncate(parameters);
+        Some(u64::from(high) << 32 | u64::from(low))
+    }
 }
 
 impl<'a> Definition<'a> {
@@ -226,7 +242,13 @@ impl Kept {
         let plan = prepared.last_plan();
         let reading = plan.as_ref().and_then(|plan| plan.reading.as_deref());
         if level >= Level::THIRD {
-            let meaning = Meaning { reading, domains: Some(prepared.domains()) };
+            let meaning = Meaning {
+                reading,
+                domains: Some(Meaning::pack(
+                    prepared.domains(),
+                    plan.as_ref().and_then(|it| it.basis()),
+                )),
+            };
             baton_wire::encode(&(0u8, meaning), &mut encoded);
         } else if let Some(reading) = reading.filter(|_| level >= Level::SECOND) {
             baton_wire::encode(reading, &mut encoded);
@@ -300,15 +322,26 @@ impl Runner {
 
     /// Makes the statement with this name fit to use, if it is dormant.
     pub async fn wake(&self, caller: &mut impl Caller, name: &[u8]) -> Outcome {
-        if let Some(Waking { source, types, result_type, meaning }) = self.start_waking(name)? {
+        if let Some(Waking { source, types, result_type, mut meaning }) = self.start_waking(name)? {
             self.start_statement(caller).await?;
-            let told = (&types[..], result_type);
-            let planning = Box::pin(plan_again(&self.env, &source, told, meaning.domains));
-            let plan = match meaning.reading {
-                Some(reading) => reading.repeat(&self.env, planning).await?,
-                None => planning.await?,
+            let (told, basis) = ((&types[..], result_type), meaning.take_basis(types.len()));
+            let planning =
+                || Box::pin(plan_again(&self.env, &source, told, meaning.domains.clone()));
+            let repeated = match &meaning.reading {
+                Some(reading) => Some(reading.repeat(&self.env, planning()).await?),
+                None => None,
             };
-            self.env.session.statements.wake_as(name, Prepared::planned(plan, source))?;
+            // A session that had stayed would keep its reading only for as long as its plan.
+            let holds = |plan: &Arc<Plan>| basis.is_none() || basis == plan.basis();
+            let plan = match repeated.filter(holds) {
+                Some(plan) => plan,
+                None => planning().await?,
+            };
+            let statements = &self.env.session.statements;
+            if plan.basis() != basis {
+                statements.note_change(name);
+            }
+            statements.wake_as(name, Prepared::planned(plan, source))?;
         }
         Ok(())
     }

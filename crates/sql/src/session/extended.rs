@@ -109,6 +109,7 @@ impl Conversation<'_> {
             true if self.is_executed_next(&bind.portal) => {
                 self.link.flush_if_full().await?;
                 self.link.unchecked_bind = Some(self.link.buffered());
+                self.link.unchecked_description = None;
                 Progress::Bound(params)
             }
             true => {
@@ -177,6 +178,7 @@ impl Conversation<'_> {
     fn describe(&mut self, statement: &Prepared, formats: &[Format]) -> Result<()> {
         match (statement.source.statement.as_deref(), statement.last_plan()) {
             (Some(Statement::Query(_)), Some(plan)) => {
+                self.link.unchecked_description = Some((self.link.buffered(), plan.shape));
                 self.link.describe(plan.prepared.columns(), formats);
             }
             _ => {

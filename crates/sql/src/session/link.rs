@@ -34,6 +34,8 @@ pub(crate) struct Link<'c> {
     pub(super) requests: Requests,
     /// Where the replies begin to a `Bind` that has left the check of its plan to the `Execute` behind it.
     pub(super) unchecked_bind: Option<usize>,
+    /// Where that portal's description begins, and the shape of the plan that it was taken from.
+    pub(super) unchecked_description: Option<(usize, u64)>,
     pub(super) replies: Replies<NamedUndo>,
     /// The last statement's notices that are still in the buffer.
     buffered_notices: Vec<(&'static str, SqlError)>,
@@ -77,6 +79,7 @@ impl<'c> Link<'c> {
             client,
             requests: Requests::default(),
             unchecked_bind: None,
+            unchecked_description: None,
             replies: Replies::new(),
             buffered_notices: Vec::new(),
             sink: Sink::simple(),
@@ -380,8 +383,15 @@ impl Caller for Link<'_> {
         self.keep_or_take_back(confirmed)
     }
 
-    fn admit_plan(&mut self, _: &Plan) -> Result<()> {
-        self.unchecked_bind = None;
+    fn admit_plan(&mut self, plan: &Plan) -> Result<()> {
+        if let (Some(_), Some((start, shape))) =
+            (self.unchecked_bind.take(), self.unchecked_description.take())
+            && shape != plan.shape
+        {
+            // Only its columns' origins can differ, so it has the same length.
+            self.client.retract(start);
+            describe_columns(self.client, plan.prepared.columns(), &self.sink.formats);
+        }
         Ok(())
     }
 
