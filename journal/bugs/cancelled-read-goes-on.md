@@ -12,4 +12,4 @@
 
 **Test:** transactions `errands::a_cancel_reaches_an_errand_between_the_inbox_and_its_guest`, which failed without the fix.
 
-**Left:** `pg_locks` still lacks such a guest's locks for as long as the cancel takes to reach it.
+`pg_locks` also lacked such a guest's locks for as long as the cancel took to reach it, since its row gave way to its session's. It now keeps a row of its own there, as `a_guest_whose_session_has_gone_on_keeps_a_row_of_its_own` in `crates/sql/src/environment/sessions.rs` shows.

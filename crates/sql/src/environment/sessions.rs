@@ -14,7 +14,8 @@ use crate::engine::{Activity, Answer, MOVING_TIME, Presence, Question, Which};
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 /// Makes one row of each session's rows. A forwarded transaction's ID, snapshot and locks are its guest's.
-fn merge(mut rows: Vec<Activity>) -> Vec<Activity> {
+/// Also returns the guests whose sessions have gone on, as after a cancel that is still on its way to them.
+fn merge(mut rows: Vec<Activity>) -> (Vec<Activity>, Vec<Activity>) {
     let is_guest = |it: &mut Activity| it.detail.presence == Presence::Guest;
     let mut guests = Vec::from_iter(rows.extract_if(.., is_guest));
     rows.retain(|it| !it.is_moving());
@@ -24,6 +25,7 @@ fn merge(mut rows: Vec<Activity>) -> Vec<Activity> {
     // The first transaction of a session that has lost its node may outlast the start of its next.
     guests.sort_by_key(|it| std::cmp::Reverse(it.transaction_started));
     let mut places = HashMap::from_iter(rows.iter().enumerate().map(|(at, it)| (it.pid, at)));
+    let mut left_behind = Vec::new();
     for guest in guests {
         let Some(&at) = places.get(&guest.pid) else {
             rare!("sql: a forwarded transaction has outlasted its session");
@@ -32,16 +34,17 @@ fn merge(mut rows: Vec<Activity>) -> Vec<Activity> {
             continue;
         };
         let row = &mut rows[at];
-        // Otherwise the session has heard of its end, and has gone on.
         if row.detail.presence != Presence::Seated
             || row.transaction_started == guest.transaction_started
         {
             (row.phase, row.transaction_started) = (guest.phase, guest.transaction_started);
             (row.locks, row.detail.xid) = (guest.locks, guest.detail.xid);
             (row.detail.snapshot, row.detail.home) = (guest.detail.snapshot, Some(guest.node));
+        } else {
+            left_behind.push(guest);
         }
     }
-    rows
+    (rows, left_behind)
 }
 
 impl Environment {
@@ -64,9 +67,10 @@ impl Environment {
         }
     }
 
-    /// One row for each session that is on a node, or that has a transaction on one.
+    /// One row for each session that is on a node, and for each transaction that one has left behind.
     pub async fn present_sessions(&self) -> Result<Vec<Activity>> {
-        self.sessions(Which::All).await.map(merge)
+        let (rows, left_behind) = merge(self.sessions(Which::All).await?);
+        Ok([rows, left_behind].concat())
     }
 
     /// Whether more than `limit` of these sessions could go on, this one included.
@@ -90,7 +94,7 @@ impl Environment {
         let (peers, mut missing) = (&self.service.peers, self.enrolled(which).await?);
         let mut nearby = self.sessions(which).await?;
         nearby.extend(self.of_peers(peers.absent(which)).await?);
-        let nearby = merge(nearby);
+        let (nearby, _) = merge(nearby);
         let Some(room) = limit.checked_sub(nearby.len()) else { return Ok(Some(true)) };
         let origins = |rows: &[Activity]| HashSet::from_iter(rows.iter().map(|it| it.origin));
         let counted = origins(&nearby);
@@ -136,7 +140,7 @@ impl Environment {
         );
         // These matter only if they have no entry.
         rows.extend(self.of_peers(self.service.peers.absent(which)).await?);
-        Ok(merge(rows))
+        Ok(merge(rows).0)
     }
 
     /// The rows of `pg_stat_activity`. As in PostgreSQL, a transaction keeps the first that it has read.
@@ -251,5 +255,25 @@ impl Environment {
     async fn signal(&self, pid: i32, terminate: bool) -> Result<bool> {
         let answers = self.ask_all(Question::Interrupt { pid, terminate }).await?;
         Ok(answers.iter().any(|(_, answer)| matches!(answer, Answer::Done)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_whose_session_has_gone_on_keeps_a_row_of_its_own() {
+        let row = |presence, transaction_started| {
+            let mut row = Activity { pid: 7, transaction_started, ..Activity::default() };
+            row.detail.presence = presence;
+            row
+        };
+        for (started, left) in [(Some(1), 0), (Some(2), 1), (None, 1)] {
+            let rows = vec![row(Presence::Seated, started), row(Presence::Guest, Some(1))];
+            let (sessions, left_behind) = merge(rows);
+            assert_eq!((sessions.len(), left_behind.len()), (1, left));
+            assert_eq!(sessions[0].transaction_started, started);
+        }
     }
 }
