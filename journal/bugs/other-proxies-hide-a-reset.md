@@ -29,4 +29,6 @@ need a cluster-wide lock on its text, and that text in its commit record, and a 
 
 So no server can prevent it. It gets the same bytes from a driver that repeats a statement as from an application that means to run it twice, and must serve the second.
 
+The same kind of proof holds for an advisory lock that is void before its holder knows. A holder that is cut off sends what a dead one does, which is nothing, and no word can reach it. So a server must either keep a dead client's lock for ever, or take a living one's untold.
+
 **Test.** `tests/clients/test_riding_through.py`: `test_lib_pq_pays_once_behind_a_proxy_that_hides_a_reset` is expected to fail.
