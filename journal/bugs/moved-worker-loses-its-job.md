@@ -31,4 +31,4 @@ The new messages changed the luck of `the_sessions_of_a_stopped_proxy_are_not_li
 - A session that was on no node then had no entry, so listings left it out, and it came back. One without an entry now goes on only while the keepers list it (`session-without-an-entry-always-comes-back`), or if there has never been a listing, which the first one stores. Without that exception the simulator's full disks ended a session whose sick node had never reached the keepers, though nobody had missed it. That can still happen once there has been a listing. At first that listing went on if its note wasn't stored within a second, and so could miss one that came back (`listing-does-not-wait-for-its-note`). It now waits, as does any other on its node. The test shows the early answer and not the session's return, since a simulated flush takes effect before it stalls.
 - A direct session of a node with an ID above 1,072 kept a process ID from a range that had become another's. Whoever is about to issue an ID from such a range now asks that node first. A test covers which ranges those are, and the whole was tried by hand, since it takes thousands of log-ins.
 
-**A lead,** which was only read: after an unnoticed return to an older folder, a new session can have both the process ID and the origin of a lost one.
+After an unnoticed return to an older folder, a new session could have [both the process ID and the origin of a lost one](lost-session-is-taken-for-a-new-one.md).

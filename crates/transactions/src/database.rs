@@ -314,7 +314,8 @@ impl Database {
             writers: Writers::new(first_xid, config.cached_verdicts),
             forest: OnceLock::new(),
             is_open: Watched::new(false),
-            serial: AtomicU64::new(0),
+            // A life's number comes again after a rollback, and a proxy may still have the first one's sessions.
+            serial: AtomicU64::new(first_xid.serial() / 16),
             row_serials: Mutex::new((
                 Range { next: 0, count: u64::MAX },
                 Portions::new(config.keys_before_portions),

@@ -25,6 +25,7 @@ mod raw;
 mod readings;
 mod receipts;
 mod resets;
+mod rollbacks;
 mod stage;
 mod standing;
 mod strays;
