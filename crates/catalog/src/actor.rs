@@ -50,8 +50,13 @@ impl Access {
     /// Runs a table's functions for whoever rebuilds or checks it. They get only their owner's rights,
     /// and may leave nothing behind in the session, which could later run it with its own.
     pub async fn maintaining<T>(&self, owner: Oid, work: impl Future<Output = T>) -> T {
-        let _restore = self.act(Actor { role: Some(owner), is_maintaining: true, ..self.actor() });
+        let _restore = self.maintain(owner);
         work.await
+    }
+
+    /// The same, until the result is dropped.
+    pub fn maintain(&self, owner: Oid) -> impl Drop {
+        self.act(Actor { role: Some(owner), is_maintaining: true, ..self.actor() })
     }
 
     /// Whether the table's policies bind the role now. A foreign key holds for all rows, so `FORCE`

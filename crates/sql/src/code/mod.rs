@@ -5,6 +5,7 @@
 //! routine does belongs to that statement, and fails with it unless a handler steps in.
 
 mod bodies;
+mod confinement;
 mod footprint;
 mod frames;
 mod host;
@@ -96,6 +97,7 @@ impl Environment {
 
     fn invoke(&self, call: Invocation<'_>) -> impl Future<Output = Result<Returned>> {
         stack::deep(async move {
+            let _confined = self.confine()?;
             let Invocation { routine, types, arguments, statement } = call;
             let frame = Frame::open(self, self.shared_statement(routine, statement))?;
             let run = async {

@@ -499,8 +499,9 @@ impl baton_query::Environment for Environment {
         if !guests::suits_guests(function.name, &args)
             && let Err(error) = self.require_own_session(format_args!("{}()", function.name))
         {
-            ready(Err(error)).boxed_local()
-        } else if among(functions::FUNCTIONS) {
+            return ready(Err(error)).boxed_local();
+        }
+        let call = if among(functions::FUNCTIONS) {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()
         } else if among(sequences::FUNCTIONS) {
             async move { self.call_sequence_function(function.name, &args).await }.boxed_local()
@@ -509,7 +510,8 @@ impl baton_query::Environment for Environment {
                 .boxed_local()
         } else {
             async move { system::call(self, function.name, &args).await }.boxed_local()
-        }
+        };
+        self.confined(function, call)
     }
 
     fn call_routine<'a>(&'a self, call: Invocation<'a>) -> LocalBoxFuture<'a, Result<Value>> {

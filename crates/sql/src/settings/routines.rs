@@ -42,6 +42,11 @@ impl Values {
         }
     }
 
+    /// A setting that has no default, and that every release takes.
+    pub fn custom(&self, name: &str) -> Option<&str> {
+        self.texts.get(name).map(|text| &**text)
+    }
+
     pub fn checks_asserts(&self) -> bool {
         self.texts.get("plpgsql.check_asserts").is_none_or(|text| &**text == "on")
     }

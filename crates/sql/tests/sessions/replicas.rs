@@ -26,3 +26,36 @@ fn a_forwarded_transaction_has_its_sessions_role() {
         }
     });
 }
+
+#[test]
+fn a_superuser_can_run_code_as_another_role() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let node = cluster.start_node(1).await;
+        let mut session = node.connect().await;
+        let schema = "CREATE ROLE app; CREATE SEQUENCE alarm; CREATE TABLE t (n int);
+            CREATE FUNCTION who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
+            CREATE FUNCTION run(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN who(); END';
+            CREATE FUNCTION lent() RETURNS text SECURITY DEFINER SET baton.run_code_as = baton RETURN who();
+            ALTER FUNCTION lent OWNER TO app";
+        session.run(schema).await;
+        assert_eq!(session.ask("SELECT lent()").await, "app, SELECT 1");
+        session.run("SET baton.run_code_as = app").await;
+        for (sql, answer) in [
+            ("SELECT run('SELECT set_config(''baton.run_code_as'', '''', false)')", "app"),
+            ("SELECT set_config('baton.run_code_as', 'baton', false), who()", "baton|app"),
+            ("SELECT who(), current_user", "app|baton"),
+            ("SELECT setval('alarm', 9)", "ERROR:  42501"),
+            ("SELECT set_config('role', 'app', false)", "ERROR:  42501"),
+            ("SELECT run('SELECT FROM t')", "ERROR:  42501"),
+            ("SELECT run('CREATE ROLE more')", "ERROR:  0A000"),
+            ("SET baton.run_code_as = nobody; SELECT who()", "ERROR:  42704"),
+        ] {
+            let said = session.ask(sql).await;
+            assert!(said.trim_end_matches(", SELECT 1").ends_with(answer), "{sql}: {said}");
+        }
+        let mut lesser = node.connect().await;
+        lesser.run("SET SESSION AUTHORIZATION app; SET baton.run_code_as = baton").await;
+        assert_eq!(lesser.ask("SELECT who()").await, "app, SELECT 1");
+    });
+}
