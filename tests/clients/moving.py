@@ -1,6 +1,7 @@
 """A database on its way from a real PostgreSQL, and `baton follow` between the two."""
 
 import os
+import socket
 import subprocess
 import threading
 from collections import Counter
@@ -12,7 +13,7 @@ from typing import Any
 
 import psycopg
 
-from cluster import Node, eventually, run_on_postgres
+from cluster import ROOT, Node, eventually, run_on_postgres
 
 PROGRAMS = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
 SAME_TEXT = """SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET TimeZone = UTC;
@@ -97,6 +98,31 @@ class Move:
         assert self.follower and self.follower.wait(60) == status, self.log.read_text()
         return self.log.read_text()
 
+    def alter(self, ddl: str) -> None:
+        for side in self.target, self.source:
+            ask(side, ddl)
+
+    def back(self) -> "Move":
+        return Move(self.target, self.source, self.log.with_name("back"))
+
+    @contextmanager
+    def running(self) -> Iterator["Move"]:
+        try:
+            self.start()
+            yield self
+        finally:
+            self.kill()
+
+    @contextmanager
+    def direction(self, is_back: bool) -> Iterator["Move"]:
+        """This move, or else its way back, which is running."""
+        if is_back:
+            self.run("--finish")
+            with self.back().running() as back:
+                yield back
+        else:
+            yield self
+
     def slot(self) -> str:
         return f"baton_follow_{ask(self.target, 'SELECT id FROM baton_follow.progress')[0][0]}"
 
@@ -115,6 +141,50 @@ def move_between(postgres: Node, baton: Node, folder: Path, options: str = "") -
     slots = f"SELECT FROM pg_replication_slots WHERE database = '{name}' AND active"
     eventually(lambda: postgres.answers(f"SELECT EXISTS ({slots})", "f"))
     ask(postgres, f"DROP DATABASE {name} (FORCE)")
+
+
+def promote(copy: Node) -> None:
+    """By the manual's script."""
+    manual = (ROOT / "docs" / "follow.md").read_text()
+    copy.psql(manual.split("## A copy in another region")[1].split("```")[1].removeprefix("sql"))
+
+
+@contextmanager
+def holding(node: Node, words: str) -> Iterator[tuple[str, threading.Event, threading.Event]]:
+    """The URL of a relay that holds up the first request with these words.
+
+    The first event is set once it does, and the second lets the request go on.
+    """
+    is_held, goes_on, sockets = threading.Event(), threading.Event(), list[socket.socket]()
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if words.encode() in data and not is_held.is_set():
+                    is_held.set()
+                    goes_on.wait()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def accept() -> None:
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection((node.host, node.port))
+                sockets.extend(ends)
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+
+    listener = socket.create_server((node.host, 0))
+    threading.Thread(target=accept, daemon=True).start()
+    try:
+        relay = replace(node, port=listener.getsockname()[1])
+        yield f"{relay.url()}?sslmode=disable", is_held, goes_on
+    finally:
+        for it in listener, *sockets:
+            with suppress(OSError):
+                it.shutdown(socket.SHUT_RDWR)
+            it.close()
+        goes_on.set()
 
 
 @contextmanager

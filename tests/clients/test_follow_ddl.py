@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import ROOT, Node, own_processes
-from moving import Move, ask, contents
+from cluster import Node, own_processes
+from moving import Move, ask, contents, promote
 from test_follow import move, publisher, subscribers
 
 __all__ = ["move", "publisher", "subscribers"]
@@ -58,8 +58,6 @@ def test_the_cut_over_notices_what_baton_lacks_and_renamed_arguments(move: Move)
 
 
 def test_a_copy_is_promoted_by_the_manuals_steps(subscribers: list[Node], tmp_path: Path) -> None:
-    manual = (ROOT / "docs" / "follow.md").read_text()
-    script = manual.split("## A copy in another region")[1].split("```")[1].removeprefix("sql")
     ask(subscribers[0], "CREATE DATABASE region")
     ask(subscribers[0], "CREATE DATABASE other_region")
     sides = [replace(subscribers[0], database=it) for it in ["region", "other_region"]]
@@ -78,7 +76,7 @@ def test_a_copy_is_promoted_by_the_manuals_steps(subscribers: list[Node], tmp_pa
     finally:
         move.kill()
     ask(move.source, pay)
-    move.target.psql(script)
+    promote(move.target)
     ask(move.target, pay, "INSERT INTO none DEFAULT VALUES")
     assert "this move was finished" in move.run(status=1)
     for table in '"Paid"', "p":

@@ -7,9 +7,12 @@ use baton_pgoutput::Oid;
 
 use crate::Result;
 use crate::client::Connection;
-use crate::sql::{IS_USERS, Name, literal, parse};
+use crate::rights::Owner;
+use crate::sql::{IS_USERS, Name, list, literal, parse, quote};
 
 const FIRST_USER_OID: Oid = 16_384;
+/// The stream names the types from here on, and gives a domain's base in its place.
+pub const FIRST_NAMED_TYPE: Oid = 10_000;
 
 /// A table of the source's that holds rows itself.
 #[derive(Clone, Debug)]
@@ -38,6 +41,8 @@ pub struct Column {
     /// What PostgreSQL's stream would call its type, if that is another. It has no domain's modifier, and
     /// keeps the array of a domain. Values are cast to this.
     pub alias: Option<Type>,
+    /// The schema of its type's `=`.
+    pub operators: String,
     pub kind: Kind,
 }
 
@@ -55,8 +60,12 @@ pub struct Shape {
     /// The columns of each unique index. It is `None` if some rows escape the index, or it has expressions.
     /// The primary key comes first.
     pub unique: Vec<Option<Vec<String>>>,
-    /// The triggers that fire in a replica's session.
-    pub triggers: Vec<String>,
+    pub is_partitioned: bool,
+    /// Why the follower must not write to it, each as a clause.
+    pub hazards: Vec<String>,
+    pub owner: Owner,
+    /// PostgreSQL would need [wrapping](Owner::needs_wrapping) for a default.
+    pub has_lesser_owner: bool,
 }
 
 /// Whether the expression `d.adbin` gives the same on any server and at any time: it only adds, subtracts,
@@ -80,6 +89,81 @@ const VERSIONS: &str = "n.xmin, c.xmin, (
         SELECT e.xmin, e.oid::bigint FROM pg_enum e WHERE enumtypid = t.oid
         UNION ALL SELECT a.xmin, attnum FROM pg_attribute a WHERE attrelid = t.typrelid AND attnum > 0
     ) parts(version, place))";
+
+/// Whether a write to PostgreSQL's table `c` may call anything but immutable built-in functions, defaults aside.
+const MAY_RUN_CODE: &str = r"EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 10000) OR EXISTS (
+    SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
+        UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid
+        UNION ALL SELECT adbin::text FROM pg_attrdef JOIN pg_attribute ON (adrelid, adnum) = (attrelid, attnum)
+            WHERE adrelid = c.oid AND attgenerated <> ''
+        UNION ALL SELECT partexprs::text FROM pg_partitioned_table WHERE partrelid IN (SELECT pg_partition_ancestors(c.oid))
+    ) trees (tree) WHERE tree ~ 'COERCE(TODOMAIN|VIAIO)' OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d+)', 'g') called
+        JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 10000 OR p.provolatile <> 'i'))";
+
+/// A routine or a type that PostgreSQL's table `c` uses when it is written to, and whose owner is no superuser.
+const LESSER_CODE: &str = "(SELECT min(pg_describe_object(d.refclassid, d.refobjid, 0))
+    FROM (SELECT 'pg_class'::regclass::oid, c.oid UNION SELECT classid, objid FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND deptype IN ('a', 'i')
+            AND classid::regclass::text IN ('pg_class', 'pg_constraint', 'pg_attrdef')) parts (classid, objid)
+    JOIN pg_depend d USING (classid, objid)
+    LEFT JOIN pg_proc p ON d.refclassid = 'pg_proc'::regclass AND p.oid = d.refobjid
+    LEFT JOIN pg_type t ON d.refclassid = 'pg_type'::regclass AND t.oid = d.refobjid
+    JOIN pg_roles o ON o.oid IN (p.proowner, t.typowner) AND NOT o.rolsuper)";
+
+/// An expression for a text that differs after any DDL on the table that has this OID.
+fn version(server: &Connection, oid: &str) -> String {
+    let parts = [
+        ("pg_trigger", "tgrelid"),
+        ("pg_index", "indrelid"),
+        ("pg_constraint", "conrelid"),
+        ("pg_attrdef", "adrelid"),
+        ("pg_rewrite", "ev_class"),
+    ];
+    let parts = parts.map(|(catalog, table)| {
+        format!("ARRAY(SELECT xmin::text FROM {catalog} WHERE {table} = c.oid ORDER BY 1)")
+    });
+    match server.is_baton {
+        true => format!("md5({oid} || ' ' || baton_revision({oid}))"),
+        false => format!(
+            "(SELECT md5(concat_ws(' ', c.oid, c.relfilenode, {VERSIONS}, {}))
+              FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = {oid})",
+            list(parts, ", ")
+        ),
+    }
+}
+
+/// Those of all tables.
+pub async fn versions(server: &mut Connection) -> Result<BTreeMap<Name, String>> {
+    let sql = format!(
+        "SELECT n.nspname, listed.relname, {} FROM pg_class listed JOIN pg_namespace n ON n.oid = listed.relnamespace
+         WHERE listed.relkind IN ('r', 'p') AND {IS_USERS}",
+        version(server, "listed.oid")
+    );
+    let named = |[schema, name, version]: [String; 3]| (Name { schema, name }, version);
+    Ok(server.rows(&sql).await?.into_iter().map(named).collect())
+}
+
+/// Keeps DDL off the tables for the rest of the transaction, and returns their versions. `before` runs first.
+pub async fn lock_for_writing(
+    server: &mut Connection,
+    before: &str,
+    tables: &[&Name],
+) -> Result<Vec<String>> {
+    let statements = tables.iter().map(|name| {
+        let version = version(server, &format!("{}::regclass::oid", literal(name)));
+        // Renaming its schema would put another table in its place, and takes no lock on it.
+        let schema = match server.is_baton {
+            true => String::new(),
+            false => format!(
+                "SELECT '' FROM pg_namespace WHERE nspname = {} FOR SHARE;",
+                literal(&name.schema)
+            ),
+        };
+        format!("{schema} LOCK ONLY {name} IN ROW EXCLUSIVE MODE; SELECT {version}")
+    });
+    let sql = format!("{before}; {}", list(statements, ";"));
+    Ok(server.rows(&sql).await?.into_iter().map(|[it]| it).filter(|it| !it.is_empty()).collect())
+}
 
 /// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
@@ -123,30 +207,35 @@ impl Listed {
     }
 }
 
-/// A column's type and its alias. They have the column's own modifier, unless a domain gives the type one.
-async fn base_types(
+/// A column's type, its alias, and the schema of its operators. The types have the column's own modifier, unless a
+/// domain gives one.
+pub async fn base_types(
     server: &mut Connection,
     mut oid: String,
     mut modifier: i32,
-) -> Result<[Type; 2]> {
+) -> Result<(Type, Type, String)> {
     let (own_modifier, mut array_of_domain) = (modifier, None);
     loop {
         let sql = format!(
             "SELECT (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = typnamespace), typname, typbasetype, typtypmod,
-                 (SELECT oid FROM pg_catalog.pg_type e WHERE e.oid = t.typelem AND e.typbasetype <> 0)
+                 (SELECT oid FROM pg_catalog.pg_type e WHERE e.oid = t.typelem AND e.typbasetype <> 0),
+                 typtype = 'b' AND typelem = 0
              FROM pg_catalog.pg_type t WHERE oid = {oid}"
         );
-        let [schema, name, base, base_modifier, item] = server.one(&sql).await?;
+        let [schema, name, base, base_modifier, item, is_base] = server.one(&sql).await?;
         if base != "0" {
             (oid, modifier) = (base, parse(&base_modifier)?);
         } else if !item.is_empty() && array_of_domain.is_none() {
             (oid, array_of_domain) = (item, Some(Name { schema, name }));
         } else {
+            // Only a superuser's extension can bring a base type.
+            let has_own = is_base == "t" && array_of_domain.is_none();
+            let operators = if has_own { schema.clone() } else { "pg_catalog".into() };
             let name = if array_of_domain.is_some() { format!("_{name}") } else { name };
             let name = Name { schema, name };
             let alias =
                 Type { name: array_of_domain.unwrap_or(name.clone()), modifier: own_modifier };
-            return Ok([Type { name, modifier }, alias]);
+            return Ok((Type { name, modifier }, alias, operators));
         }
     }
 }
@@ -156,7 +245,11 @@ impl Shape {
     pub async fn read(server: &mut Connection, table: &Name) -> Result<Option<Self>> {
         let sql = format!("SELECT coalesce(pg_catalog.to_regclass({})::oid, 0)", literal(table));
         let [oid] = server.one(&sql).await?;
-        Ok(Self::of(server, &format!("= {oid}")).await?.remove(table))
+        Self::by_oid(server, parse(&oid)?).await
+    }
+
+    pub async fn by_oid(server: &mut Connection, oid: Oid) -> Result<Option<Self>> {
+        Ok(Self::of(server, &format!("= {oid}")).await?.into_values().next())
     }
 
     /// Use this for many tables, since a query of Baton's catalogs may take as long for one as for all.
@@ -186,9 +279,15 @@ impl Shape {
                 _ => Kind::Generated,
             };
             never_null.extend((not_null == "t").then(|| ((table.clone(), number), name.clone())));
-            let [ty, alias] = types[&declared].clone();
+            let (ty, alias, operators) = types[&declared].clone();
             let alias = Some(alias).filter(|it| *it != ty);
-            shapes.entry(table).or_default().columns.push(Column { name, ty, alias, kind });
+            shapes.entry(table).or_default().columns.push(Column {
+                name,
+                ty,
+                alias,
+                operators,
+                kind,
+            });
         }
         let sql = format!(
             "SELECT indrelid, indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL
@@ -200,20 +299,42 @@ impl Shape {
             shapes.entry(table).or_default().unique.push(columns.filter(|_| is_whole == "t"));
         }
         let sql = format!(
-            "SELECT tgrelid, tgname FROM pg_catalog.pg_trigger
-             WHERE tgrelid {chosen} AND tgenabled IN ('A', 'R') AND NOT tgisinternal"
+            "SELECT tgrelid, 'trigger', tgname FROM pg_catalog.pg_trigger
+             WHERE tgrelid {chosen} AND tgenabled IN ('A', 'R') AND NOT tgisinternal;
+             SELECT ev_class, 'rule', rulename FROM pg_catalog.pg_rewrite WHERE ev_class {chosen} AND ev_enabled IN ('A', 'R')"
         );
-        for [table, name] in server.rows(&sql).await? {
-            shapes.entry(table).or_default().triggers.push(name);
+        for [table, kind, name] in server.rows(&sql).await? {
+            let hazard = format!(
+                "its {kind} {} would fire on the target too: make it an ordinary one there",
+                quote(&name)
+            );
+            shapes.entry(table).or_default().hazards.push(hazard);
         }
-        let sql = format!(
-            "SELECT oid, (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = relnamespace), relname
-             FROM pg_catalog.pg_class WHERE oid {chosen} AND relkind IN ('r', 'p')"
-        );
-        let named = |[oid, schema, name]: [String; 3]| {
-            (Name { schema, name }, shapes.remove(&oid).unwrap_or_default())
+        let code = match server.is_baton {
+            true => "false, false, ''".into(),
+            false => format!(
+                "NOT r.rolsuper, NOT r.rolsuper AND ({MAY_RUN_CODE}), CASE WHEN r.rolsuper THEN {LESSER_CODE} END"
+            ),
         };
-        Ok(server.rows(&sql).await?.into_iter().map(named).collect())
+        let sql = format!(
+            "SELECT c.oid, n.nspname, c.relname, c.relkind, r.oid, r.rolname, {code}
+             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_roles r ON r.oid = c.relowner
+             WHERE c.oid {chosen} AND c.relkind IN ('r', 'p')"
+        );
+        let mut named = BTreeMap::new();
+        for [oid, schema, name, kind, role, owner, is_lesser, runs_code, lesser_code] in
+            server.rows(&sql).await?
+        {
+            let mut shape = shapes.remove(&oid).unwrap_or_default();
+            (shape.is_partitioned, shape.has_lesser_owner) = (kind == "p", is_lesser == "t");
+            shape.owner =
+                Owner { oid: parse(&role)?, name: owner, needs_wrapping: runs_code == "t" };
+            shape.hazards.extend((!lesser_code.is_empty()).then(|| {
+                format!("a superuser owns it on the target, and would lend its rights to the owner of the {lesser_code}: give both one owner")
+            }));
+            named.insert(Name { schema, name }, shape);
+        }
+        Ok(named)
     }
 
     /// Lets those of the table's columns take `text` for which the source has that in place of their type.
@@ -275,6 +396,31 @@ impl Type {
             _ => self.modifier == other.modifier,
         }
     }
+
+    /// Whether a column of this type takes every value of the other, and only pads it.
+    pub fn pads(&self, other: &Self) -> bool {
+        let ((digits, scale), (other_digits, other_scale)) =
+            (self.precision_and_scale(), other.precision_and_scale());
+        let is_longer = self.name == other.name && (0..=self.modifier).contains(&other.modifier);
+        match self.built_in() {
+            "numeric" => {
+                is_longer
+                    && (other_scale..=1000).contains(&scale)
+                    && digits - scale >= other_digits - other_scale
+            }
+            "bpchar" => is_longer,
+            "float8" => other.built_in() == "float4",
+            _ => false,
+        }
+    }
+
+    /// A cast that pads a value as a column of this type does, if it does.
+    pub fn padding(&self) -> String {
+        match self.built_in() {
+            "numeric" | "bpchar" if self.modifier >= 0 => format!("::pg_catalog.{self}"),
+            _ => String::new(),
+        }
+    }
 }
 
 impl Display for Type {
@@ -326,5 +472,13 @@ pub mod tests {
         ] {
             assert!(!one.holds(&other) && !other.holds(&one), "{one} and {other}");
         }
+        assert!(
+            numeric(14, 4).pads(&numeric(12, 2))
+                && built_in("bpchar", 9).pads(&built_in("bpchar", 7))
+        );
+        for narrow in [numeric(13, 4), numeric(14, 1), plain("int4")] {
+            assert!(!narrow.pads(&numeric(12, 2)), "{narrow}");
+        }
+        assert!(!numeric(14, 4).pads(&plain("numeric")));
     }
 }

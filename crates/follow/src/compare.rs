@@ -162,7 +162,8 @@ impl Moment {
         let [mut source, mut target] = self.enter(follower).await?;
         let mut shapes = Shapes::read(&mut source, &mut target).await?;
         shapes.admit(&catalog::stand_ins(&mut target).await?);
-        shapes.target.values_mut().for_each(|shape| shape.triggers.clear());
+        shapes.target.values_mut().for_each(|shape| shape.hazards.clear());
+        let versions = catalog::versions(&mut target).await?;
         let tables =
             Vec::from_iter(catalog::tables(&mut source).await?.into_iter().filter(is_wanted));
         let (left, verdict) = (RefCell::new(tables.iter()), RefCell::new(Verdict::default()));
@@ -180,8 +181,9 @@ impl Moment {
                     &mut *verdict.borrow_mut();
                 (*tables, *all) = (*tables + 1, *all + rows);
                 statements.push(format!(
-                    "UPDATE baton_follow.tables SET storage = {} WHERE source_oid = {}",
+                    "UPDATE baton_follow.tables SET storage = {}, target_version = {} WHERE source_oid = {}",
                     literal(if difference.is_none() { &table.storage } else { "" }),
+                    literal(versions.get(&table.name).map_or("", String::as_str)),
                     table.oid
                 ));
                 differences.extend(difference);

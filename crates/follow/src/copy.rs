@@ -3,8 +3,12 @@
 //! Tables are copied in ranges of their blocks, side by side, at one snapshot of the source. A range is one
 //! transaction on the target, which records it, so it can be tried again after a lost connection. A finished table is
 //! recorded with its snapshot's position. A new run empties the others, and copies them at a newer snapshot.
+//!
+//! The record goes by the source's OIDs, and the target is written by name. So a table counts as finished only
+//! while the source has it under the name that it was copied to, and each name has one such OID.
 
 use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_pgoutput::{Lsn, Oid};
@@ -14,9 +18,10 @@ use crate::catalog::{self, Listed};
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::{Phase, Progress};
+use crate::rights::{AS_NOBODY, LEAVE, WRAPPERS};
 use crate::source::{self, Snapshot};
 use crate::sql::{Name, list, literal, parse};
-use crate::table::{Shapes, Table};
+use crate::table::{Action, Shapes, Table};
 use crate::{Failure, Follower, Outage, Result};
 
 /// 16 MiB, in PostgreSQL's usual blocks.
@@ -27,6 +32,8 @@ const MESSAGE_BYTES: usize = 64 << 10;
 struct Job {
     listed: Listed,
     table: Table,
+    /// Of the target's table.
+    version: String,
     ranges: u64,
     ranges_left: Cell<u64>,
 }
@@ -64,28 +71,39 @@ async fn snapshot(
         let (snapshot, position) = Snapshot::of_slot(follower, None).await?;
         return source::note_copy(source, progress, position).await.map(|()| (snapshot, position));
     }
-    source::release(follower, progress).await?;
+    source::release(follower, progress.id).await?;
     let version = source::version(source).await?;
-    source.run(&source::create_publication(&progress.name(), version)).await?;
-    progress.publication = source::publication(source, progress).await?;
+    source::run_own_ddl(source, &source::create_publication(&progress.name(), version)).await?;
+    progress.publication = source::publication(source, progress.id).await?;
     let (snapshot, position) = Snapshot::of_slot(follower, Some(&progress.name())).await?;
     progress.position = position;
     Ok((snapshot, position))
 }
 
-/// Empties the tables whose copy was left unfinished, and returns the others.
-async fn clear(target: &mut Connection, shapes: &Shapes) -> Result<Vec<Oid>> {
+/// Empties the tables whose copy was left unfinished, or that the source has since dropped or renamed. Returns
+/// the others.
+async fn clear(target: &mut Connection, listed: &[Listed]) -> Result<BTreeSet<Oid>> {
+    let names = BTreeMap::from_iter(listed.iter().map(|it| (it.oid, &it.name)));
+    let (mut finished, mut stale) = (BTreeSet::new(), BTreeSet::new());
     let sql = "SELECT source_oid, schema_name, table_name, copied_at FROM baton_follow.tables";
-    let mut finished = Vec::new();
     for [oid, schema, name, copied_at] in target.rows(sql).await? {
-        let name = Name { schema, name };
-        if !copied_at.is_empty() {
-            finished.push(parse(&oid)?);
-        } else if shapes.target.contains_key(&name) && !catalog::is_empty(target, &name).await? {
+        let (oid, name) = (parse(&oid)?, Name { schema, name });
+        if !copied_at.is_empty() && names.get(&oid) == Some(&&name) {
+            finished.insert(oid);
+            continue;
+        }
+        // The target's table may have been renamed too.
+        stale.extend(names.get(&oid).copied().cloned().into_iter().chain([name]));
+        target.run(&format!("DELETE FROM baton_follow.tables WHERE source_oid = {oid}")).await?;
+    }
+    finished.iter().for_each(|oid| _ = stale.remove(names[oid]));
+    let present = catalog::versions(target).await?;
+    for name in stale.iter().filter(|it| present.contains_key(it)) {
+        if !catalog::is_empty(target, name).await? {
             let sql =
-                format!("SELECT FROM pg_constraint WHERE confrelid = {}::regclass", literal(&name));
+                format!("SELECT FROM pg_constraint WHERE confrelid = {}::regclass", literal(name));
             let verb = if target.run(&sql).await? == 0 { "TRUNCATE" } else { "DELETE FROM" };
-            target.run(&format!("{verb} ONLY {name}")).await?;
+            target.run(&format!("{AS_NOBODY}; {verb} ONLY {name}; {}", list(LEAVE, ";"))).await?;
         }
     }
     Ok(finished)
@@ -95,6 +113,7 @@ async fn job(
     source: &mut Connection,
     target: &mut Connection,
     shapes: &Shapes,
+    version: String,
     listed: Listed,
 ) -> Result<Job> {
     let (table, Listed { oid, name, .. }) = (shapes.table(&listed)?, &listed);
@@ -102,17 +121,17 @@ async fn job(
         stop!("{name} has yet to be copied, and has rows on the target");
     }
     let (schema, name) = (literal(&name.schema), literal(&name.name));
-    target.run(&format!(
-        "DELETE FROM baton_follow.tables WHERE source_oid = {oid}; INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name})"
-    )).await?;
+    target
+        .run(&format!("INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name})"))
+        .await?;
     // Baton's rows have no addresses to split a table by.
     if source.is_baton {
-        return Ok(Job { listed, table, ranges: 1, ranges_left: 1.into() });
+        return Ok(Job { listed, table, version, ranges: 1, ranges_left: 1.into() });
     }
     let sql =
         format!("SELECT coalesce(pg_relation_size({oid}), 0) / current_setting('block_size')::int");
     let ranges = parse::<u64>(&source.one::<1>(&sql).await?[0])?.div_ceil(RANGE_BLOCKS).max(1);
-    Ok(Job { listed, table, ranges, ranges_left: ranges.into() })
+    Ok(Job { listed, table, version, ranges, ranges_left: ranges.into() })
 }
 
 pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
@@ -122,12 +141,15 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
     let (mut target, mut jobs) = (follower.writer(None).await?, Vec::new());
     target.run("BEGIN").await?;
     progress.store(&mut target).await?;
+    let listed = catalog::tables(&mut source).await?;
+    let finished = clear(&mut target, &listed).await?;
+    target.run("COMMIT; BEGIN").await?;
+    progress.store(&mut target).await?;
+    let mut versions = catalog::versions(&mut target).await?;
     let shapes = Shapes::read(&mut source, &mut target).await?;
-    let finished = clear(&mut target, &shapes).await?;
-    for listed in
-        catalog::tables(&mut source).await?.into_iter().filter(|it| !finished.contains(&it.oid))
-    {
-        jobs.push(job(&mut source, &mut target, &shapes, listed).await?);
+    for listed in listed.into_iter().filter(|it| !finished.contains(&it.oid)) {
+        let version = versions.remove(&listed.name).unwrap_or_default();
+        jobs.push(job(&mut source, &mut target, &shapes, version, listed).await?);
     }
     target.run("COMMIT").await?;
     drop((source, target));
@@ -179,24 +201,35 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
         list(jobs.iter().filter(|job| job.ranges_left.get() > 0).map(|job| &job.table.name), ", ");
     if !altered.is_empty() {
         return Err(Failure::passing(format!(
-            "the source has truncated or altered {altered} during the copy"
+            "DDL has truncated or altered {altered} during the copy"
         )));
     }
 
     let mut target = follower.writer(None).await?;
-    // Those that are left were dropped on the source, and their changes aren't wanted.
-    let rest = format!(
-        "UPDATE baton_follow.tables SET copied_at = {} WHERE copied_at IS NULL",
-        position.0
-    );
-    target.run(&format!("BEGIN; DELETE FROM baton_follow.ranges; {rest}")).await?;
+    // This row stands for the tables that had been dropped by then, whose changes aren't wanted.
+    let others = format!("INSERT INTO baton_follow.tables VALUES (0, '', '', {})", position.0);
+    target.run(&format!("BEGIN; DELETE FROM baton_follow.ranges; {others}")).await?;
     progress.phase = Phase::Building;
     progress.store(&mut target).await?;
     target.run("COMMIT").await.map(drop)
 }
 
+/// What runs before the `COPY`, where that puts the rows, and what runs afterwards.
+fn way_in(table: &Table) -> (String, String, String) {
+    if !table.owner.needs_wrapping {
+        let destination = format!("{} ({})", table.name, table.written_names());
+        return (list(table.owner.enter(), ";"), destination, list(LEAVE, ";"));
+    }
+    let (rows, columns) =
+        ("pg_temp.baton_rows", list(table.written().map(|at| format!("c{at} text")), ", "));
+    let insert = table.owner.wrap(&table.sql(&Action::Insert, &format!("{rows} v")), "NULL");
+    let before =
+        format!("{WRAPPERS}; CREATE TABLE {rows} ({columns}); GRANT SELECT ON {rows} TO PUBLIC");
+    (before, rows.into(), format!("{insert} LIMIT 1; DROP TABLE {rows}"))
+}
+
 impl Copy<'_> {
-    /// False if the table can't be read at the snapshot any more. The other tables need not suffer for that.
+    /// False if the table can't be read at the snapshot any more, or has been altered on the target. The other tables need not suffer for that.
     async fn range(
         &self,
         sessions: &mut Sessions,
@@ -217,11 +250,17 @@ impl Copy<'_> {
             }
             let attempt = async {
                 let mut target = self.follower.writer(sessions.target.take()).await?;
+                if catalog::lock_for_writing(&mut target, "BEGIN", &[&job.table.name]).await?
+                    != [&*job.version]
+                {
+                    return Ok(None);
+                }
                 self.transfer(&mut source, &mut target, number, job, range).await?;
-                source.run("ROLLBACK").await.map(|_| target)
+                source.run("ROLLBACK").await.map(|_| Some(target))
             };
             match attempt.await {
-                Ok(target) => {
+                Ok(None) => return Ok(false),
+                Ok(Some(target)) => {
                     *sessions = Sessions { source: Some(source), target: Some(target) };
                     return Ok(true);
                 }
@@ -245,7 +284,7 @@ impl Copy<'_> {
         range: u64,
     ) -> Result<()> {
         let record = format!(
-            "BEGIN; INSERT INTO baton_follow.ranges VALUES ({}, {number}) ON CONFLICT DO NOTHING",
+            "INSERT INTO baton_follow.ranges VALUES ({}, {number}) ON CONFLICT DO NOTHING",
             self.progress.epoch
         );
         if target.run(&record).await? == 0 {
@@ -262,7 +301,9 @@ impl Copy<'_> {
                 "COPY (SELECT {columns} FROM ONLY {name} WHERE {blocks}) TO STDOUT"
             ))
             .await?;
-        target.start_copy(&format!("COPY {name} ({columns}) FROM STDIN")).await?;
+        let (before, destination, after) = way_in(&job.table);
+        target.run(&before).await?;
+        target.start_copy(&format!("COPY {destination} FROM STDIN")).await?;
         let (mut lines, mut rows) = (Vec::with_capacity(2 * MESSAGE_BYTES), 0);
         loop {
             let line = source.line().await?;
@@ -283,6 +324,7 @@ impl Copy<'_> {
         if taken != rows {
             stop!("the source has sent {rows} rows, and the target has taken {taken}");
         }
+        target.run(&after).await?;
         self.progress.commit(target).await?;
         self.rows.update(|count| count + rows);
         Ok(())

@@ -21,7 +21,11 @@ mod copy;
 mod failure;
 mod finish;
 mod progress;
+mod promotion;
+mod record;
+mod rights;
 mod schema;
+mod sequences;
 mod source;
 mod sql;
 mod table;
@@ -85,7 +89,8 @@ struct Follower {
     options: Options,
     /// How long an outage is waited out.
     patience: Cell<Duration>,
-    has_resided: Cell<bool>,
+    /// The source's process that last held its residence.
+    residence: Cell<Option<u32>>,
 }
 
 /// Failures in a row that may pass.
@@ -106,7 +111,7 @@ pub async fn run(source: Address, target: Address, options: Options) -> Result<(
         target: Server::new(target, Side::Target, options.tls)?,
         options,
         patience: FIRST_PATIENCE.into(),
-        has_resided: false.into(),
+        residence: None.into(),
     };
     let mut outage = Outage::default();
     while let Err(failure) = follower.attempt().await {
@@ -156,7 +161,7 @@ impl Follower {
             target: server(&self.source, Side::Target)?,
             options: self.options.clone(),
             patience: self.patience.clone(),
-            has_resided: false.into(),
+            residence: None.into(),
         })
     }
 
@@ -193,8 +198,10 @@ impl Follower {
         let mut turns = Turns::new(source, &progress);
         match (goal, progress.phase) {
             (Goal::Check, _) => return self.check_schemas(&mut turns.source, &mut target).await,
-            (Goal::Abandon, _) => return self.abandon(&progress, &mut turns, &mut target).await,
-            (Goal::Follow, Phase::Finished) if !self.has_resided.get() => {
+            (Goal::Abandon, _) => {
+                return self.abandon(&mut progress, &mut turns, &mut target).await;
+            }
+            (Goal::Follow, Phase::Finished) if self.residence.get().is_none() => {
                 stop!("this move was finished, so nothing more is applied")
             }
             (Goal::Follow, _) => return self.reside(progress, turns).await,
@@ -205,7 +212,7 @@ impl Follower {
             }
             (_, Phase::Following | Phase::Finished) => turns.visit().await?,
         }
-        progress.claim(&mut target).await?;
+        self.claim(&mut progress).await?;
         if goal == Goal::Compare {
             return self.compare(&progress, &mut turns).await;
         }
@@ -219,14 +226,30 @@ impl Follower {
         self.conclude(last_line)
     }
 
+    /// Shuts out every earlier follower, and takes over the record if 0.9.0 has made it.
+    async fn claim(&self, progress: &mut Progress) -> Result<()> {
+        let mut target = self.target.connect(Purpose::Reading).await?;
+        Progress::end_writers(&mut target).await?;
+        progress.claim(&mut target).await?;
+        if !record::is_old(&mut target).await? {
+            return Ok(());
+        }
+        let mut target = self.writer(None).await?;
+        target.run("BEGIN").await?;
+        let has_open_steps = record::has_open_steps(&mut target).await?;
+        record::upgrade(&mut target).await?;
+        if has_open_steps && self.options.goal != Goal::Abandon {
+            schema::require_known_steps(self, &mut target).await?;
+        }
+        progress.commit(&mut target).await
+    }
+
     /// Follows until the move is finished.
     async fn reside(&self, mut progress: Progress, mut turns: Turns) -> Result<()> {
-        // A session of our own may linger until the source's keepalives have failed.
-        turns.reside(if self.has_resided.get() { 60 } else { 5 }).await?;
-        self.has_resided.set(true);
+        turns.reside(&self.residence).await?;
         loop {
             turns.take().await?;
-            progress.claim(&mut self.target.connect(Purpose::Reading).await?).await?;
+            self.claim(&mut progress).await?;
             if progress.phase == Phase::Finished {
                 return self.conclude("finished: another command has made the cut-over");
             }
@@ -255,11 +278,18 @@ impl Follower {
         }
         schema::build(self, progress).await?;
         (progress.phase, progress.position) = (Phase::Following, standing.position());
-        progress.store(&mut self.writer(None).await?).await
+        let mut target = self.writer(None).await?;
+        target.run("BEGIN").await?;
+        schema::record_target_versions(&mut target).await?;
+        progress.store(&mut target).await?;
+        target.run("COMMIT").await.map(drop)
     }
 
     async fn check_schemas(&self, source: &mut Connection, target: &mut Connection) -> Result<()> {
-        match schema::new_differences(source, target).await? {
+        let (accepted, new) =
+            schema::Outline::read(source).await?.sorted_differences(source, target).await?;
+        schema::note_accepted(self, &accepted);
+        match new {
             none if none.is_empty() => self.conclude("the move has begun, and the schemas agree"),
             differences => stop!(
                 "the move has begun, and the schemas differ:\n- {}",
@@ -292,16 +322,21 @@ impl Follower {
 
     async fn abandon(
         &self,
-        progress: &Progress,
+        progress: &mut Progress,
         turns: &mut Turns,
         target: &mut Connection,
     ) -> Result<()> {
-        turns.reside(5).await?;
+        turns.reside(&self.residence).await?;
         turns.visit().await?;
-        source::release(self, progress).await?;
-        if target.is_baton && progress.phase != Phase::Finished {
-            // A cut-over that failed may have prepared the way back.
-            source::release(&self.reversed()?, progress).await?;
+        self.claim(progress).await?;
+        source::release(self, progress.id).await?;
+        // A cut-over that failed, or was not tidied up, may have prepared a way back that has no record.
+        let way_back = progress.way_back(target).await?;
+        if target.is_baton
+            && !(progress.phase == Phase::Finished
+                && back::is_open(&mut turns.source, way_back).await?)
+        {
+            source::release(&self.reversed()?, way_back).await?;
         }
         target.run("DROP SCHEMA baton_follow CASCADE").await?;
         self.conclude("the source has no slot or publication for this target any more. The target keeps its tables")

@@ -1,4 +1,4 @@
-//! The record of a move, which lies on the target, in the schema `baton_follow`.
+//! How far a move has got, which is one row of its [record](crate::record).
 //!
 //! Invariant: whatever a follower writes to the target commits together with a check of the progress row.
 //! Each follower raises the row's epoch as it starts, so an earlier one can commit nothing more. Each batch of
@@ -9,19 +9,10 @@ use baton_pgoutput::{Lsn, Time};
 use crate::client::{Connection, WRITER};
 use crate::failure::stop;
 use crate::sql::{literal, parse};
-use crate::{Failure, Result};
+use crate::{Failure, Result, record};
 
-const SCHEMA: &str = "CREATE SCHEMA baton_follow;
-    CREATE TABLE baton_follow.progress (
-        id int PRIMARY KEY, source text NOT NULL, phase text NOT NULL, epoch bigint NOT NULL,
-        publication text, lsn bigint, commit_lsn bigint, committed_at timestamptz);
-    CREATE TABLE baton_follow.tables (
-        source_oid bigint PRIMARY KEY, schema_name text NOT NULL, table_name text NOT NULL,
-        copied_at bigint, storage text);
-    CREATE TABLE baton_follow.ranges (epoch bigint, number bigint, PRIMARY KEY (epoch, number));
-    CREATE TABLE baton_follow.steps (number int PRIMARY KEY, stage text NOT NULL, statement text NOT NULL);
-    CREATE TABLE baton_follow.stand_ins (attrelid oid NOT NULL, attnum int2 NOT NULL);
-    CREATE TABLE baton_follow.accepted (difference text NOT NULL);";
+/// For a move, or for its way back.
+const NEW_ID: &str = "('x' || left(gen_random_uuid()::text, 7))::bit(28)::int";
 
 const COLUMNS: &str = "id, source, phase, epoch, publication, coalesce(lsn, 0)";
 
@@ -63,22 +54,26 @@ pub struct Commit {
     pub time: Time,
 }
 
+/// Of the slot and the publication of the move that has this ID.
+pub fn name_of(id: i32) -> String {
+    format!("baton_follow_{id}")
+}
+
 pub fn overtaken() -> Failure {
     Failure::lasting("another follower has taken over")
 }
 
 impl Progress {
     pub async fn create(target: &mut Connection, source: &str) -> Result<()> {
-        let id = "('x' || left(gen_random_uuid()::text, 7))::bit(28)::int";
-        let row = format!(
-            "INSERT INTO baton_follow.progress VALUES ({id}, {}, 'copying', 0)",
-            literal(source)
-        );
-        target.run(&format!("{SCHEMA}{row}")).await.map(drop)
+        record::create(target).await?;
+        let source = literal(source);
+        let row =
+            format!("INSERT INTO baton_follow.progress VALUES ({NEW_ID}, {source}, 'copying', 0)");
+        target.run(&row).await.map(drop)
     }
 
     pub async fn read(target: &mut Connection) -> Result<Option<Self>> {
-        if target.one("SELECT to_regclass('baton_follow.progress') IS NULL").await? == ["t"] {
+        if !record::exists(target).await? {
             return Ok(None);
         }
         Self::from_row(target.one(&format!("SELECT {COLUMNS} FROM baton_follow.progress")).await?)
@@ -93,12 +88,17 @@ impl Progress {
         Ok(Self { id, source, phase, epoch, publication, position })
     }
 
-    /// Shuts out every earlier follower. One that is frozen or cut off may hold locks, so its sessions are ended.
+    /// An earlier follower that is frozen or cut off may hold locks. No client can pass for a superuser's session.
+    pub async fn end_writers(target: &mut Connection) -> Result<()> {
+        let sql = format!(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database()
+                 AND application_name = '{WRITER}' AND usesysid IN (SELECT oid FROM pg_roles WHERE rolsuper)"
+        );
+        target.run(&sql).await.map(drop)
+    }
+
+    /// Shuts out every earlier follower.
     pub async fn claim(&mut self, target: &mut Connection) -> Result<()> {
-        let writers = format!("datname = current_database() AND application_name = '{WRITER}'");
-        target
-            .run(&format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {writers}"))
-            .await?;
         let sql = format!(
             "UPDATE baton_follow.progress SET epoch = epoch + 1 WHERE id = {} RETURNING {COLUMNS}",
             self.id
@@ -109,7 +109,27 @@ impl Progress {
 
     /// The name of its slot and of its publication.
     pub fn name(&self) -> String {
-        format!("baton_follow_{}", self.id)
+        name_of(self.id)
+    }
+
+    /// The ID of the way back that was last prepared. 0.9.0 gave that the move's own.
+    pub async fn way_back(&self, target: &mut Connection) -> Result<i32> {
+        let sql = format!(
+            "SELECT coalesce(way_back, id) FROM baton_follow.progress WHERE {}",
+            self.is_ours()
+        );
+        let [id] = target.rows(&sql).await?.pop().ok_or_else(overtaken)?;
+        parse(&id)
+    }
+
+    /// Each attempt at the cut-over has its own, so one that was given up for dead can't touch another's slot.
+    pub async fn new_way_back(&self, target: &mut Connection) -> Result<i32> {
+        let sql = format!(
+            "UPDATE baton_follow.progress SET way_back = {NEW_ID} WHERE {} RETURNING way_back",
+            self.is_ours()
+        );
+        let [id] = target.rows(&sql).await?.pop().ok_or_else(overtaken)?;
+        parse(&id)
     }
 
     fn is_ours(&self) -> String {

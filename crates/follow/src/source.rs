@@ -7,7 +7,8 @@ use baton_pgoutput::Lsn;
 
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
-use crate::progress::Progress;
+use crate::progress::{Progress, name_of};
+use crate::rights::AS_NOBODY;
 use crate::sql::{literal, parse};
 use crate::{Failure, Follower, Result};
 
@@ -55,7 +56,7 @@ impl Snapshot {
     pub async fn enter(&self, session: &mut Connection) -> Result<()> {
         let name = literal(&self.name);
         let sql = format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}"
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}; {AS_NOBODY}"
         );
         // It is refused only if its holder has gone.
         session.run(&sql).await.map(drop).map_err(Failure::passing)
@@ -77,17 +78,24 @@ pub fn create_publication(name: &str, version: u32) -> String {
     format!("CREATE PUBLICATION {name} FOR ALL TABLES {options}")
 }
 
+/// Runs DDL of our own, which is none of the event triggers' business, if the role may say so.
+pub async fn run_own_ddl(source: &mut Connection, sql: &str) -> Result<()> {
+    let as_replica = "SELECT set_config('session_replication_role', 'replica', false) WHERE current_setting('is_superuser') = 'on'";
+    source.run(as_replica).await?;
+    source.run(sql).await.map(drop)
+}
+
 pub async fn version(source: &mut Connection) -> Result<u32> {
     let [number] = source.one("SHOW server_version_num").await?;
     Ok(parse::<u32>(&number)? / 10_000)
 }
 
 /// A text that differs once the publication has been altered or dropped.
-pub async fn publication(source: &mut Connection, progress: &Progress) -> Result<String> {
+pub async fn publication(source: &mut Connection, id: i32) -> Result<String> {
     let revision = if source.is_baton { "baton_revision(oid)" } else { "xmin" };
     let sql = format!(
         "SELECT oid || ' ' || {revision} FROM pg_publication WHERE pubname = '{}'",
-        progress.name()
+        name_of(id)
     );
     Ok(source.rows(&sql).await?.pop().map(|[version]| version).unwrap_or_default())
 }
@@ -100,10 +108,8 @@ pub fn gap(cause: impl Display) -> Failure {
 /// copy that is ahead of the slot, but a source that goes back to before it loses this note too.
 pub async fn note_copy(source: &mut Connection, progress: &Progress, position: Lsn) -> Result<()> {
     let note = format!("COMMENT ON PUBLICATION {} IS '{position}'", progress.name());
-    source
-        .run(&format!("BEGIN; SET LOCAL synchronous_commit = local; {note}; COMMIT"))
+    run_own_ddl(source, &format!("BEGIN; SET LOCAL synchronous_commit = local; {note}; COMMIT"))
         .await
-        .map(drop)
 }
 
 async fn noted_copy(source: &mut Connection, progress: &Progress) -> Result<Lsn> {
@@ -155,7 +161,7 @@ pub async fn require_no_gap(
 }
 
 pub async fn require_publication(source: &mut Connection, progress: &Progress) -> Result<()> {
-    if publication(source, progress).await? != progress.publication {
+    if publication(source, progress.id).await? != progress.publication {
         stop!(
             "there may be a gap: the publication {} has been altered or dropped. {START_ANEW}",
             progress.name()
@@ -172,15 +178,28 @@ pub async fn mark(source: &mut Connection) -> Result<Lsn> {
     Ok(position.parse()?)
 }
 
-/// Removes the slot and the publication, if they are there.
-pub async fn release(follower: &Follower, progress: &Progress) -> Result<()> {
-    let (mut source, name) =
-        (follower.source.connect(Purpose::Replication).await?, progress.name());
-    match source.run(&format!("DROP_REPLICATION_SLOT {name} WAIT")).await {
-        Err(failure) if !failure.has_code(&["42704"]) => return Err(failure),
-        _ => {}
+/// What the move's slot has confirmed, if this database has it. Slots' names are shared by a whole cluster.
+pub async fn slot(source: &mut Connection, id: i32) -> Result<Option<String>> {
+    let sql = format!(
+        "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{}' AND database = current_database()",
+        name_of(id)
+    );
+    Ok(source.rows(&sql).await?.pop().map(|[position]| position))
+}
+
+/// Removes the move's slot and publication, if they are there.
+pub async fn release(follower: &Follower, id: i32) -> Result<()> {
+    let (mut source, name) = (follower.source.connect(Purpose::Replication).await?, name_of(id));
+    if slot(&mut source, id).await?.is_some()
+        && let Err(failure) = source.run(&format!("DROP_REPLICATION_SLOT {name} WAIT")).await
+        && !failure.has_code(&["42704"])
+    {
+        return Err(failure);
     }
-    source.run(&format!("DROP PUBLICATION IF EXISTS {name}")).await.map(drop)
+    if publication(&mut source, id).await?.is_empty() {
+        return Ok(());
+    }
+    run_own_ddl(&mut source, &format!("DROP PUBLICATION IF EXISTS {name}")).await
 }
 
 /// Whether two identities differ in no more than their timelines.

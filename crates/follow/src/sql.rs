@@ -9,6 +9,9 @@ use crate::{Failure, Result};
 pub const IS_USERS: &str =
     "n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'baton_follow')";
 
+/// For reading that locks many objects. It gives way to DDL before a deadlock could end that.
+pub const BRIEFLY: &str = "SET LOCAL lock_timeout = '500ms'";
+
 /// A name in a schema. It is displayed as SQL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
@@ -22,9 +25,13 @@ impl Display for Name {
             it.starts_with(|first: char| first.is_ascii_lowercase())
                 && it.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         };
-        // Any keyword may stand after the dot, but not before it.
+        // A keyword may stand after the dot, but not before it. PostgreSQL reads `not in` as one word even there.
         let schema = if self.schema == "public" { "public".into() } else { quote(&self.schema) };
-        let name = if is_plain(&self.name) { self.name.clone() } else { quote(&self.name) };
+        let name = if is_plain(&self.name) && self.name != "not" {
+            self.name.clone()
+        } else {
+            quote(&self.name)
+        };
         write!(f, "{schema}.{name}")
     }
 }

@@ -7,16 +7,20 @@ use bytes::BufMut;
 
 use crate::Result;
 use crate::catalog::{Column, Kind, Listed, Shape, Type};
-use crate::client::Connection;
+use crate::client::{Connection, Parameter};
 use crate::failure::stop;
+use crate::rights::Owner;
 use crate::sql::{Name, list, quote};
 
 /// A table as the source has it, or had it at some point of the stream.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Described {
     pub oid: Oid,
     pub name: Name,
+    /// A column has an alias only if no more than that is known of its type.
     pub columns: Vec<Column>,
+    /// The OIDs of the columns' types, if the stream has described it.
+    pub types: Option<Vec<Oid>>,
     /// The columns by which changes name their rows. `None` if they have the whole old row.
     pub key: Option<Vec<usize>>,
 }
@@ -29,8 +33,11 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// Empty if rows can only be told apart by all of their values.
     pub key: Vec<usize>,
+    /// The key is the target's own. It finds a row there, but the source's rows may share it within a transaction.
+    pub has_whole_rows: bool,
     /// Whether rows with different keys can clash.
     pub has_other_keys: bool,
+    pub owner: Owner,
 }
 
 /// What a statement does to each of its rows.
@@ -54,11 +61,25 @@ pub enum Form {
 
 pub struct Statement {
     pub sql: String,
-    pub parameters: Vec<Option<Vec<u8>>>,
+    pub parameters: Vec<Parameter>,
     /// How many rows it must find, if that is known.
     pub rows: Option<u64>,
     /// Names its work in an error.
     pub subject: String,
+    /// Whose code it may call.
+    pub owner: Option<Owner>,
+}
+
+impl Statement {
+    pub fn plain(sql: impl Into<String>, subject: impl Into<String>) -> Self {
+        Self {
+            sql: sql.into(),
+            parameters: Vec::new(),
+            rows: None,
+            subject: subject.into(),
+            owner: None,
+        }
+    }
 }
 
 pub type Row<'a> = Vec<Datum<'a>>;
@@ -72,10 +93,10 @@ pub struct Shapes {
 impl Shapes {
     /// The source must be read at the snapshot at which its tables are listed.
     pub async fn read(source: &mut Connection, target: &mut Connection) -> Result<Self> {
-        let (source, mut target) =
+        let (mut source, target) =
             futures::try_join!(Shape::read_all(source), Shape::read_all(target))?;
-        // Both sides' domains are known here, so their modifiers must agree.
-        target.values_mut().flat_map(|it| &mut it.columns).for_each(|it| it.alias = None);
+        // The source's domains are known here, so the modifiers must agree.
+        source.values_mut().flat_map(|it| &mut it.columns).for_each(|it| it.alias = None);
         Ok(Self { source, target })
     }
 
@@ -99,20 +120,20 @@ impl Shapes {
     pub fn table(&self, Listed { oid, name, .. }: &Listed) -> Result<Table> {
         let columns = self.source[name].columns.clone();
         Table::new(
-            &Described { oid: *oid, name: name.clone(), columns, key: None },
+            &Described { oid: *oid, name: name.clone(), columns, types: None, key: None },
             self.target.get(name),
         )
     }
 }
 
-fn array<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>) -> Vec<u8> {
+fn array<'a>(count: usize, values: impl Iterator<Item = Datum<'a>>) -> Parameter {
     const TEXT: u32 = 25;
-    let mut array = [1, 1, TEXT, values.len() as u32, 1].map(u32::to_be_bytes).concat();
+    let mut array = [1, 1, TEXT, count as u32, 1].map(u32::to_be_bytes).concat();
     for value in values.map(text) {
         array.put_i32(value.map_or(-1, |text| text.len() as i32));
         array.put_slice(value.unwrap_or_default());
     }
-    array
+    Parameter::Binary(array)
 }
 
 fn text(value: Datum<'_>) -> Option<&[u8]> {
@@ -130,28 +151,28 @@ impl Table {
         let name = source.name.clone();
         let Some(target) = target else { stop!("the target has no table {name}") };
         let (mut columns, mut differences) = (Vec::new(), Vec::new());
-        for Column { name: column, ty, kind, .. } in &source.columns {
+        for Column { name: column, ty, alias, kind, .. } in &source.columns {
             let shown = quote(column);
             let Some(own) = target.columns.iter().find(|own| own.name == *column) else {
                 differences.push(format!("the target lacks its column {shown} of type {ty}"));
                 continue;
             };
-            if !own.ty.holds(ty) && own.alias.as_ref() != Some(ty) {
+            // A table that has been widened is compared in the end, but a copy must be exact.
+            let is_widened = source.types.is_some() && own.ty.pads(ty);
+            if !own.ty.holds(ty) && !is_widened && (alias.is_none() || own.alias != *alias) {
                 differences.push(format!(
                     "its column {shown} is {ty} on the source, and {} on the target",
                     own.ty
                 ));
-            } else if *kind == Kind::Generated && own.kind != Kind::Generated {
-                differences.push(format!("its column {shown} is generated only on the source"));
+            } else if (*kind == Kind::Generated) != (own.kind == Kind::Generated) {
+                let side = if *kind == Kind::Generated { "source" } else { "target" };
+                differences.push(format!("its column {shown} is generated only on the {side}"));
             }
             columns.push(own.clone());
         }
-        for trigger in &target.triggers {
-            differences.push(format!(
-                "its trigger {} would fire on the target too: make it an ordinary one there",
-                quote(trigger)
-            ));
-        }
+        differences
+            .extend(target.is_partitioned.then(|| "it is partitioned only on the target".into()));
+        differences.extend(target.hazards.iter().cloned());
         if !differences.is_empty() {
             stop!("{name} differs: {}", list(differences, "; "));
         }
@@ -165,7 +186,11 @@ impl Table {
             .unique
             .iter()
             .all(|it| it.as_ref().and_then(places).as_ref().is_some_and(is_key));
-        Ok(Self { oid: source.oid, name, columns, key, has_other_keys })
+        let has_whole_rows = source.key.is_none();
+        let mut owner = target.owner.clone();
+        owner.needs_wrapping |= target.has_lesser_owner
+            && target.columns.iter().any(|it| it.kind != Kind::Generated && !columns.contains(it));
+        Ok(Self { oid: source.oid, name, columns, key, has_whole_rows, has_other_keys, owner })
     }
 
     /// The columns that take values.
@@ -182,21 +207,25 @@ impl Table {
         quote(&self.columns[at].name)
     }
 
-    /// A given value, as its column's type. It has no modifier, since a cast would cut what is too long.
-    fn value(&self, place: usize) -> String {
+    /// The type of a place in a row. It has no modifier, since a cast would cut what is too long.
+    fn type_at(&self, place: usize) -> String {
         let column = place.checked_sub(self.columns.len()).map_or(place, |part| self.key[part]);
         let Column { ty, alias, .. } = &self.columns[column];
         let Name { schema, name } = &alias.as_ref().unwrap_or(ty).name;
-        format!("v.c{place}::{}.{}", quote(schema), quote(name))
+        format!("{}.{}", quote(schema), quote(name))
+    }
+
+    /// A given value, as its column's type.
+    fn value(&self, place: usize) -> String {
+        format!("v.c{place}::{}", self.type_at(place))
     }
 
     fn equations(&self, columns: impl IntoIterator<Item = (usize, usize)>) -> String {
-        list(
-            columns
-                .into_iter()
-                .map(|(at, place)| format!("t.{} = {}", self.column(at), self.value(place))),
-            " AND ",
-        )
+        let equation = |(at, place): (usize, usize)| {
+            let schema = quote(&self.columns[at].operators);
+            format!("t.{} OPERATOR({schema}.=) {}", self.column(at), self.value(place))
+        };
+        list(columns.into_iter().map(equation), " AND ")
     }
 
     /// The places in a row that the action reads.
@@ -210,8 +239,8 @@ impl Table {
         }
     }
 
-    /// `given` is the relation `v`, which has the rows.
-    fn sql(&self, action: &Action, given: &str) -> String {
+    /// `given` is the relation `v`, which has the rows. It runs under the database's search path.
+    pub fn sql(&self, action: &Action, given: &str) -> String {
         let (name, key) = (&self.name, self.key.iter().map(|&at| (at, at)));
         let insert =
             format!("INSERT INTO {name} ({}) OVERRIDING SYSTEM VALUE SELECT", self.written_names());
@@ -223,12 +252,17 @@ impl Table {
             Action::Delete if self.key.is_empty() => {
                 let own = list(self.written().map(|at| format!("t.{}", self.column(at))), ", ");
                 let kept = list(self.written().map(|at| format!("c{at}")), ", ");
+                let padded = list(
+                    self.written().map(|at| self.value(at) + &self.columns[at].ty.padding()),
+                    ", ",
+                );
                 format!(
-                    "WITH wanted AS (SELECT ROW({values})::text AS image, count(*) AS copies FROM {given} GROUP BY 1),
-                     gone ({kept}, image) AS (DELETE FROM ONLY {name} t WHERE ROW({own})::text IN (SELECT image FROM wanted)
-                         RETURNING {own}, ROW({own})::text),
-                     numbered AS (SELECT {kept}, row_number() OVER (PARTITION BY image) > copies AS stays
-                         FROM gone JOIN wanted USING (image)),
+                    "WITH wanted AS (SELECT ROW({padded})::pg_catalog.text AS image, pg_catalog.count(*) AS copies FROM {given} GROUP BY 1),
+                     gone ({kept}, image) AS (DELETE FROM ONLY {name} t
+                         WHERE ROW({own})::pg_catalog.text OPERATOR(pg_catalog.=) ANY (SELECT image FROM wanted)
+                         RETURNING {own}, ROW({own})::pg_catalog.text),
+                     numbered AS (SELECT {kept}, pg_catalog.row_number() OVER (PARTITION BY gone.image) OPERATOR(pg_catalog.>) copies AS stays
+                         FROM gone JOIN wanted ON gone.image OPERATOR(pg_catalog.=) wanted.image),
                      back AS ({insert} {kept} FROM numbered WHERE stays)
                      SELECT FROM numbered WHERE NOT stays"
                 )
@@ -272,27 +306,45 @@ impl Table {
 
     /// `rows` is not empty, and has only one row if the form is [`Form::Singly`].
     pub fn statement(&self, action: &Action, rows: &[Row<'_>], form: Form) -> Statement {
-        let places = self.places(action);
-        let numbered = || (1..).zip(&places);
-        let (given, parameters) = match form {
-            Form::Sets => {
-                let arrays = list(
-                    numbered().map(|(number, _)| format!("${number}::pg_catalog.text[]")),
-                    ", ",
-                );
-                let names = list(places.iter().map(|place| format!("c{place}")), ", ");
-                let column = |&place: &usize| Some(array(rows.iter().map(|row| row[place])));
-                (format!("unnest({arrays}) v ({names})"), places.iter().map(column).collect())
+        let (places, count) = (self.places(action), rows.len());
+        let names = list(places.iter().map(|place| format!("c{place}")), ", ");
+        let column = |&place: &usize| rows.iter().map(move |row| row[place]);
+        // With several arguments it is syntax, and can't be qualified.
+        let unnest = |arrays: Vec<String>| {
+            let schema = if arrays.len() == 1 { "pg_catalog." } else { "" };
+            self.sql(action, &format!("{schema}unnest({}) v ({names})", list(arrays, ", ")))
+        };
+        let numbers = 1..=places.len();
+        let (sql, parameters) = match form {
+            _ if self.owner.needs_wrapping => {
+                let slices = numbers
+                    .map(|number| format!("$1[{}:{}]", (number - 1) * count + 1, number * count));
+                let all = array(count * places.len(), places.iter().flat_map(column));
+                (self.owner.wrap(&unnest(slices.collect()), "$1::text[]"), vec![all])
             }
+            Form::Sets => {
+                let arrays = numbers.map(|number| format!("${number}::pg_catalog.text[]"));
+                (
+                    unnest(arrays.collect()),
+                    places.iter().map(|place| array(count, column(place))).collect(),
+                )
+            }
+            // Baton allows a large value more time as a parameter than in a cast.
             Form::Singly => {
-                let values = numbered()
-                    .map(|(number, place)| format!("${number}::pg_catalog.text AS c{place}"));
-                let value = |&place: &usize| text(rows[0][place]).map(<[u8]>::to_vec);
-                (format!("(SELECT {}) v", list(values, ", ")), places.iter().map(value).collect())
+                let values = numbers.zip(&places).map(|(number, &place)| {
+                    format!("${number}::{} AS c{place}", self.type_at(place))
+                });
+                let value = |&place: &usize| {
+                    text(rows[0][place]).map_or(Parameter::Null, |it| Parameter::Text(it.into()))
+                };
+                (
+                    self.sql(action, &format!("(SELECT {}) v", list(values, ", "))),
+                    places.iter().map(value).collect(),
+                )
             }
         };
-        let (sql, subject) = (self.sql(action, &given), self.subject(action, &rows[0]));
-        Statement { sql, parameters, rows: Some(rows.len() as u64), subject }
+        let (subject, owner) = (self.subject(action, &rows[0]), Some(self.owner.clone()));
+        Statement { sql, parameters, rows: Some(count as u64), subject, owner }
     }
 
     fn subject(&self, action: &Action, row: &Row<'_>) -> String {

@@ -4,10 +4,13 @@
 //! aside until it has left. All of this is advisory locks on the source, so they end with their holder. They only
 //! keep followers from getting in each other's way: safety rests on the [progress row](crate::progress).
 
+use std::cell::Cell;
+
 use crate::Result;
 use crate::client::Connection;
 use crate::failure::stop;
 use crate::progress::Progress;
+use crate::sql::parse;
 
 #[derive(Clone, Copy)]
 enum Lock {
@@ -29,16 +32,16 @@ impl Turns {
 
     /// With no seconds, it waits for as long as it takes.
     async fn lock(&mut self, lock: Lock, seconds: u32) -> Result<()> {
-        let (id, lock) = (self.id, lock as i32);
-        let sql =
-            format!("SET LOCAL lock_timeout = '{seconds}s'; SELECT pg_advisory_lock({id}, {lock})");
+        // TCP sends no keepalives while a reply is unacknowledged, so a dead holder would last for many minutes.
+        let sql = format!(
+            "SET tcp_user_timeout = 30000; SET LOCAL lock_timeout = '{seconds}s'; SELECT pg_advisory_lock({}, {})",
+            self.id, lock as i32
+        );
         match self.source.run(&sql).await {
             Err(failure) if failure.is_conflict() => {}
             ending => return ending.map(drop),
         }
-        let sql = format!(
-            "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid) = ({id}, {lock}) AND granted"
-        );
+        let sql = format!("SELECT pid FROM {}", self.holder(lock));
         let holder = self.source.rows::<1>(&sql).await?.concat().concat();
         stop!(
             "another follower of this target is running. If it hangs, end its session on the source, process {holder}"
@@ -53,8 +56,25 @@ impl Turns {
     }
 
     /// A follower that has just died may need a moment to be noticed.
-    pub async fn reside(&mut self, seconds: u32) -> Result<()> {
-        self.lock(Lock::Residence, seconds).await
+    ///
+    /// `own` is the process that this very follower last resided as, which a cut of the network may have left.
+    pub async fn reside(&mut self, own: &Cell<Option<u32>>) -> Result<()> {
+        if let Some(earlier) = own.get() {
+            let held = self.holder(Lock::Residence);
+            self.source
+                .run(&format!("SELECT pg_terminate_backend(pid) FROM {held} AND pid = {earlier}"))
+                .await?;
+        }
+        self.lock(Lock::Residence, if own.get().is_some() { 60 } else { 5 }).await?;
+        own.set(Some(parse(&self.source.one::<1>("SELECT pg_backend_pid()").await?[0])?));
+        Ok(())
+    }
+
+    fn holder(&self, lock: Lock) -> String {
+        let (id, lock) = (self.id, lock as i32);
+        format!(
+            "pg_locks WHERE locktype = 'advisory' AND (classid, objid) = ({id}, {lock}) AND granted"
+        )
     }
 
     /// Waits until no visitor wants the turn, and takes it.

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::apply::Standing;
 use crate::client::{Connection, Purpose};
 use crate::progress::{Commit, Progress};
+use crate::promotion::Keeper;
 use crate::sql::parse;
 use crate::turn::Turns;
 use crate::{Follower, Result, schema, source};
@@ -27,6 +28,8 @@ pub async fn watch(
     turns: &mut Turns,
 ) -> Result<()> {
     standing.started.notified().await;
+    let mut keeper = Keeper::default();
+    keeper.refresh(follower, progress).await;
     follower.say(format_args!("following from {}", progress.position));
     let listen = async {
         let (mut since, mut before) = (Instant::now(), 0);
@@ -44,6 +47,7 @@ pub async fn watch(
     };
     tokio::select! {
         ending = listen => ending,
+        never = keeper.run(follower, progress) => match never {},
         never = note_ddl(follower) => match never {},
     }
 }
@@ -74,7 +78,7 @@ async fn note_ddl(follower: &Follower) -> Infallible {
         let mut notes = schema::new_differences(&mut source, &mut target).await?;
         for table in schema::altered_tables(&mut source, &mut target).await? {
             notes.push(format!(
-                "{} is new, altered or rewritten on the source, or was found to differ: run --compare",
+                "{} is new, altered or rewritten, or is otherwise in doubt: run --compare",
                 table.name
             ));
         }

@@ -51,6 +51,8 @@ pub struct Cutter {
     tables: BTreeMap<Oid, Rc<Described>>,
     /// A table's copy has the transactions that committed before its position.
     copied_at: BTreeMap<Oid, Lsn>,
+    /// The last of those. Any other table that was written to before then had been dropped by then.
+    last_copy: Option<Lsn>,
     /// No transaction that commits here or later is taken.
     limit: Lsn,
     /// All transactions before it have been taken.
@@ -65,6 +67,8 @@ pub struct Cutter {
     pub full: VecDeque<Batch>,
     /// Until it is over, transactions only go to it.
     pub replay: Option<Replay>,
+    /// The source sends generated columns like any others, so an equal description may mean another table.
+    pub sends_generated: bool,
 }
 
 impl End {
@@ -144,6 +148,7 @@ impl Cutter {
         Self {
             types,
             tables,
+            last_copy: copied_at.values().max().copied(),
             copied_at,
             limit,
             position,
@@ -154,6 +159,7 @@ impl Cutter {
             last_end,
             full,
             replay: None,
+            sends_generated: false,
         }
     }
 
@@ -286,7 +292,7 @@ impl Cutter {
         let Some(table) = self.tables.get(&oid) else {
             stop!("the source has sent a change before its table's description")
         };
-        let is_copied = self.commit < self.copied_at.get(&oid).copied();
+        let is_copied = self.commit < self.copied_at.get(&oid).copied().or(self.last_copy);
         Ok((!is_copied && table.name.schema != "baton_follow").then(|| table.clone()))
     }
 
@@ -300,6 +306,7 @@ impl Cutter {
                 name: it.name,
                 ty: Type { name: name.clone(), modifier: it.modifier },
                 alias: None,
+                operators: String::new(),
                 kind: Kind::Plain,
             }),
             None => stop!("the source has sent a column before its type's description"),
@@ -307,10 +314,11 @@ impl Cutter {
         let described = Described {
             oid,
             name: Name { schema: or_catalog(schema), name },
+            types: Some(columns.iter().map(|it| it.ty).collect()),
             columns: columns.into_iter().map(column).collect::<Result<_>>()?,
             key: (identity != Identity::Full).then_some(key),
         };
-        if self.tables.get(&oid).is_none_or(|known| **known != described) {
+        if self.sends_generated || self.tables.get(&oid).is_none_or(|known| **known != described) {
             self.cut();
             self.tables.insert(oid, Rc::new(described));
         }

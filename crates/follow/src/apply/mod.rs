@@ -3,7 +3,7 @@
 //! 1. A batch is whole transactions of the source's, and one transaction on the target.
 //! 2. Several are open at once. Each first writes the rows that no earlier open batch has. It writes the rest once its
 //!    predecessor has committed, and then moves the [progress row](crate::progress) and commits.
-//! 3. Each statement must find exactly its rows.
+//! 3. Each statement must find exactly its rows, in a table that is defined as it was when the statement was made.
 //! 4. After any failure the open batches roll back, and run one at a time, from where the progress row stands. What
 //!    the target then refuses is tried change by change, and then in fewer transactions, down to the one at fault.
 //! 5. The source is told only what the progress row has.
@@ -17,7 +17,7 @@ mod tables;
 mod tests;
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_pgoutput::Lsn;
@@ -32,12 +32,13 @@ use self::tables::{Footprint, Plan, Tables};
 use crate::client::Connection;
 use crate::failure::stop;
 use crate::progress::{Commit, Progress, overtaken};
+use crate::sql::Name;
 use crate::table::{Form, Statement};
 use crate::{Failure, Follower, Outage, Result};
 
 /// A batch may wait for a value of a unique key that a later one holds, while that waits for its turn. No server
 /// can see this deadlock.
-const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '1s'";
+const BEGIN: &str = "BEGIN; SET LOCAL lock_timeout = '1s'";
 /// After a clash, writes that could free a value of a unique key keep their order for this long.
 const WARINESS: Duration = Duration::from_secs(60);
 
@@ -116,6 +117,25 @@ pub async fn apply(
     futures::try_join!(stream.run(sender, standing), applier.run(batches)).map(drop)
 }
 
+/// The tables that the slot has changes of, from the target's position to the limit. It applies nothing.
+pub async fn unapplied(
+    follower: &Follower,
+    progress: &Progress,
+    limit: Lsn,
+) -> Result<BTreeSet<Name>> {
+    let (standing, (sender, mut batches)) = (Standing::new(progress), mpsc::channel::<Batch>(1));
+    standing.is_awaited.set(true);
+    let stream = Stream::open(follower, progress, limit).await?;
+    let collect = async {
+        let mut names = BTreeSet::new();
+        while let Some(batch) = batches.recv().await {
+            names.extend(batch.changes.iter().flat_map(Change::tables).map(|it| it.name.clone()));
+        }
+        Ok(names)
+    };
+    futures::try_join!(stream.run(sender, &standing), collect).map(|((), names)| names)
+}
+
 struct Applier<'a> {
     follower: &'a Follower,
     progress: &'a Progress,
@@ -154,12 +174,7 @@ async fn write(target: &mut Connection, queued: usize, statements: &[Statement])
 fn advance(progress: &Progress, from: Lsn, ends: &[End]) -> Statement {
     let to = ends.last().expect("it is no piece").position;
     let sql = progress.advance(from, to, ends.iter().rev().find_map(End::commit));
-    Statement {
-        sql,
-        parameters: Vec::new(),
-        rows: Some(1),
-        subject: "recording the progress".into(),
-    }
+    Statement { rows: Some(1), ..Statement::plain(sql, "recording the progress") }
 }
 
 impl Applier<'_> {
@@ -198,7 +213,7 @@ impl Applier<'_> {
 
     fn start(&mut self, batch: Batch) {
         let is_wary = Instant::now() < self.wary_until;
-        let Plan { early, mut late, footprint } =
+        let Plan { guard, early, mut late, footprint } =
             self.tables.beside(&batch.changes, &self.footprints, is_wary);
         let before = self.open.back().and_then(|it| it.ends.last());
         late.push(advance(
@@ -211,8 +226,8 @@ impl Applier<'_> {
             (self.predecessor.replace(successor), self.idle.pop(), self.follower);
         self.running.push_back(Box::pin(async move {
             let mut target = follower.writer(kept).await?;
-            ["BEGIN", LOCK_TIMEOUT].iter().for_each(|sql| target.queue(sql, &[]));
-            write(&mut target, 2, &early).await?;
+            guard.enter(&mut target, BEGIN).await?;
+            write(&mut target, 0, &early).await?;
             if let Some(predecessor) = predecessor {
                 predecessor.await.map_err(Failure::passing)?;
             }
@@ -260,7 +275,7 @@ impl Applier<'_> {
     }
 
     async fn write_in_order(&mut self, target: &mut Connection, changes: &[Change]) -> Result<()> {
-        self.tables.learn(target, changes).await?;
+        self.tables.learn(self.follower, target, changes).await?;
         target.queue("SAVEPOINT reduced", &[]);
         match write(target, 1, &self.tables.in_order(changes, Form::Sets)).await {
             // The target may also lack the memory or the time for so many large values at once.
@@ -272,6 +287,7 @@ impl Applier<'_> {
             }
             ending => ending?,
         }
+        self.tables.forget_truncated(changes);
         target.run("RELEASE reduced").await.map(drop)
     }
 

@@ -32,7 +32,7 @@ struct Net<'a> {
 #[derive(Default)]
 struct Open<'a> {
     keyed: IndexMap<Row<'a>, Net<'a>, RandomState>,
-    /// Without a key: how many more copies of each row there are.
+    /// Without a key of the source's: how many more copies of each row there are.
     copies: IndexMap<Row<'a>, isize, RandomState>,
 }
 
@@ -91,12 +91,12 @@ impl<'a> Reduction<'a> {
     }
 
     fn insert(&mut self, table: &'a Table, row: Row<'a>) {
-        if table.key.is_empty() {
+        if table.has_whole_rows || table.key.is_empty() {
             return *self.of(table).copies.entry(row).or_default() += 1;
         }
         let net = self.of(table).keyed.entry(key_of(table, &row)).or_default();
         if net.row.is_some() {
-            // The target's key is none on the source, and the target will say so.
+            // The source has broken its own key, and the target will say so.
             self.break_at(table);
             return self.insert(table, row);
         }
@@ -104,7 +104,7 @@ impl<'a> Reduction<'a> {
     }
 
     fn delete(&mut self, table: &'a Table, row: Row<'a>) {
-        if table.key.is_empty() {
+        if table.has_whole_rows {
             return *self.of(table).copies.entry(row).or_default() -= 1;
         }
         let net = self.of(table).keyed.entry(key_of(table, &row)).or_default();
@@ -120,7 +120,7 @@ impl<'a> Reduction<'a> {
         }
         let key = key_of(table, before.as_ref().unwrap_or(&new));
         let is_moved =
-            table.key.is_empty() || table.key.iter().zip(&key).any(|(at, old)| new[*at] != *old);
+            table.has_whole_rows || table.key.iter().zip(&key).any(|(at, old)| new[*at] != *old);
         let may_change_identity = || {
             let is_fixed =
                 |at: usize| table.columns[at].kind == Kind::Identity && !table.key.contains(&at);

@@ -19,11 +19,12 @@ const DIGITS: [u8; 6] = *b"012345";
 /// A key, a small value and a large one.
 type Rows = BTreeMap<u8, [u8; 3]>;
 
-fn table() -> Table {
+fn table(has_whole_rows: bool) -> Table {
     let column = |name: &str| Column {
         name: name.into(),
         ty: built_in("text", -1),
         alias: None,
+        operators: String::new(),
         kind: Kind::Plain,
     };
     let name = Name { schema: "public".into(), name: "t".into() };
@@ -32,7 +33,9 @@ fn table() -> Table {
         name,
         columns: ["k", "v", "large"].map(column).into(),
         key: vec![0],
+        has_whole_rows,
         has_other_keys: false,
+        owner: Default::default(),
     }
 }
 
@@ -84,7 +87,7 @@ proptest! {
             let new = tuple(rows[&new_key], keeps_large.then_some(Datum::Unchanged));
             changes.push(((is_full || new_key != key).then_some(sent), Some(new), false));
         }
-        let table = table();
+        let table = table(is_full);
         for form in [Form::Sets, Form::Singly] {
             let (mut reduction, mut target) = (Reduction::new(form), before.clone());
             for change in &changes {

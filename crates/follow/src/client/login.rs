@@ -42,9 +42,8 @@ pub enum Side {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
-    /// It has no search path, so that both sides print names alike.
     Reading,
-    /// It keeps the database's search path, on which the functions in checks and indexes may rely.
+    /// A new follower ends these.
     Writing,
     Replication,
 }
@@ -61,17 +60,22 @@ pub struct Server {
 /// The `application_name` of the sessions that are for [`Purpose::Writing`].
 pub const WRITER: &str = "baton follow, writing";
 
-/// No default of a role's or a database's may change a value's text, hide a row or end long work.
-const SETTINGS: &str = "SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET TimeZone = UTC;
+/// No default of a role's or a database's may change a value's text, hide a row or end long work. With no
+/// schema of users' on the path, both sides print names alike, and nobody can put an object in a built-in's place.
+const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET baton.run_code_as = '';
+    SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres; SET TimeZone = UTC;
     SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C'; SET xmloption = content;
     SET standard_conforming_strings = on; SET array_nulls = on; SET row_security = off;
     SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
     SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
     SET client_min_messages = warning; SET check_function_bodies = off; SET jit = off;
     SET tcp_keepalives_idle = 15; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
-    SELECT pg_catalog.set_config(name, CASE name WHEN 'enable_tidscan' THEN '1' ELSE '0' END, false)
-    FROM pg_catalog.pg_settings
+    SELECT set_config(name, CASE name WHEN 'enable_tidscan' THEN '1' ELSE '0' END, false) FROM pg_settings
     WHERE name IN ('transaction_timeout', 'idle_session_timeout', 'quote_all_identifiers', 'enable_tidscan');";
+
+/// Keeps an owner from putting a view in the place of what we read, in the releases of PostgreSQL that can.
+const NO_VIEWS: &str = "SELECT set_config(name, 'view, foreign-table', false) FROM pg_settings
+    WHERE name = 'restrict_nonsystem_relation_kind';";
 
 impl std::fmt::Display for Side {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -109,8 +113,8 @@ impl Server {
         self.host.set(host);
         connection.peer = Some((self.clone(), host));
         let mut settings = SETTINGS.to_owned();
-        if purpose != Purpose::Writing {
-            settings += "SET search_path = '';";
+        if purpose == Purpose::Reading && !connection.is_baton {
+            settings += NO_VIEWS;
         }
         if self.side == Side::Target {
             settings += "SET session_replication_role = replica; SET synchronous_commit = on;";

@@ -32,10 +32,17 @@ pub struct Connection {
     stream: Box<dyn Stream>,
     incoming: BytesMut,
     outgoing: BytesMut,
-    side: Side,
+    pub side: Side,
     /// The server and which of its hosts this is, once it has logged in.
     peer: Option<(Rc<Server>, usize)>,
     pub is_baton: bool,
+    pub is_in_transaction: bool,
+}
+
+pub enum Parameter {
+    Null,
+    Text(Vec<u8>),
+    Binary(Vec<u8>),
 }
 
 /// What came before the server was ready again.
@@ -74,7 +81,15 @@ fn row(mut body: Bytes) -> Option<Vec<String>> {
 impl Connection {
     fn over(stream: Box<dyn Stream>, side: Side) -> Self {
         let (incoming, outgoing) = Default::default();
-        Self { stream, incoming, outgoing, side, peer: None, is_baton: false }
+        Self {
+            stream,
+            incoming,
+            outgoing,
+            side,
+            peer: None,
+            is_baton: false,
+            is_in_transaction: false,
+        }
     }
 
     /// Queues a message.
@@ -174,7 +189,12 @@ impl Connection {
         let mut replies = Replies::default();
         loop {
             match self.receive().await {
-                Ok((b'Z', _)) => return Ok(replies),
+                Ok((b'Z', status)) => {
+                    self.is_in_transaction = status != b"I"[..];
+                    return Ok(replies);
+                }
+                // The server would wait for rows for ever.
+                Ok((b'G', _)) => self.put(b'f', |out| out.put_slice(b"no rows are given\0")),
                 Ok((b'E', body)) => replies.refusal = Some(self.refusal(&body)),
                 Ok((b'D', body)) => replies.rows.push(row(body).unwrap_or_default()),
                 Ok((b'C', tag)) => {
@@ -206,6 +226,16 @@ impl Connection {
     /// The rows of all the statements, in which a null is an empty string.
     pub async fn rows<const N: usize>(&mut self, sql: &str) -> Result<Vec<[String; N]>> {
         self.put_query(sql);
+        self.received_rows().await
+    }
+
+    /// The same for the queued statements.
+    pub async fn synced_rows<const N: usize>(&mut self) -> Result<Vec<[String; N]>> {
+        self.put(b'S', |_| ());
+        self.received_rows().await
+    }
+
+    async fn received_rows<const N: usize>(&mut self) -> Result<Vec<[String; N]>> {
         let rows = self.successes().await?.rows.into_iter().map(<[String; N]>::try_from);
         rows.collect::<std::result::Result<_, _>>()
             .or_else(|_| stop!("{} has answered with other columns than were asked for", self.side))
@@ -218,15 +248,23 @@ impl Connection {
         }
     }
 
-    /// Queues a statement, whose parameters are in binary form and have the types that it casts them to.
-    pub fn queue(&mut self, sql: &str, parameters: &[Option<Vec<u8>>]) {
+    /// Queues a statement, whose parameters have the types that it casts them to.
+    pub fn queue(&mut self, sql: &str, parameters: &[Parameter]) {
         self.put(b'P', |out| out.extend([&[0], sql.as_bytes(), &[0; 3]].concat()));
         self.put(b'B', |out| {
-            out.put_slice(&[0, 0, 0, 1, 0, 1]);
-            out.put_u16(parameters.len().try_into().expect("no table is so wide"));
+            let count = parameters.len().try_into().expect("no table is so wide");
+            out.put_bytes(0, 2);
+            out.put_u16(count);
+            parameters.iter().for_each(|it| out.put_u16(matches!(it, Parameter::Binary(_)).into()));
+            out.put_u16(count);
             for parameter in parameters {
-                out.put_i32(parameter.as_ref().map_or(-1, |it| it.len() as i32));
-                out.put_slice(parameter.as_deref().unwrap_or_default());
+                match parameter {
+                    Parameter::Null => out.put_i32(-1),
+                    Parameter::Text(bytes) | Parameter::Binary(bytes) => {
+                        out.put_i32(bytes.len() as i32);
+                        out.put_slice(bytes);
+                    }
+                }
             }
             out.put_u16(0);
         });

@@ -56,7 +56,7 @@ pub async fn obstacles(source: &mut Connection) -> Result<Vec<String>> {
     ];
     let mut obstacles = sentences(source, &queries).await?;
     let publish = source::create_publication("baton_follow_trial", version);
-    match source.run(&format!("BEGIN; {publish}")).await {
+    match source::run_own_ddl(source, &format!("BEGIN; {publish}")).await {
         Err(failure) if failure.is_passing() => return Err(failure),
         ending => obstacles.extend(ending.err().map(|it| it.to_string())),
     }
@@ -64,14 +64,32 @@ pub async fn obstacles(source: &mut Connection) -> Result<Vec<String>> {
 }
 
 pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result<Vec<String>> {
-    let [order] =
-        target.one("SELECT datcollate FROM pg_database WHERE datname = current_database()").await?;
-    let order = literal(order);
+    // The name of the third has changed between releases.
+    let locale = "SELECT CASE datlocprovider WHEN 'c' THEN datcollate ELSE format('%s of %s',
+            coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'), CASE datlocprovider WHEN 'i' THEN 'ICU' ELSE 'its own' END) END,
+        CASE datlocprovider WHEN 'c' THEN datctype ELSE coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale') END,
+        pg_encoding_to_char(encoding) FROM pg_database d WHERE datname = current_database()";
+    let ([order, case, encoding], [their_order, their_case, their_encoding]) =
+        (source.one(locale).await?, target.one(locale).await?);
+    let is_plain = |locale: &str| {
+        ["C", "POSIX"].contains(&locale.split(['.', ' ']).next().unwrap_or_default())
+    };
+    let is_ascii = |locale: &str| ["C", "POSIX"].contains(&locale);
+    let mut remarks = Vec::new();
+    if order != their_order && !(is_plain(&order) && is_plain(&their_order)) {
+        remarks.push(format!("the source sorts text by {order}, and the target by {their_order}"));
+    }
+    if is_ascii(&case) != is_ascii(&their_case)
+        || case != their_case && !is_plain(&case) && case != order
+    {
+        remarks.push(format!(
+            "the source changes the case of letters by {case}, and the target by {their_case}"
+        ));
+    }
+    if encoding != their_encoding {
+        remarks.push(format!("the source's encoding is {encoding}, and a character that {their_encoding} lacks stops the move"));
+    }
     let queries = [
-        format!(
-            "SELECT format('the source sorts text by %s, and the target by %s', datcollate, {order}) FROM pg_database
-             WHERE datname = current_database() AND datcollate <> {order} AND datcollate !~ '^(C|POSIX)($|\\.)'"
-        ),
         "SELECT format('the default %s of %s is not copied', split_part(setting, '=', 1),
              CASE setrole WHEN 0 THEN 'the database' ELSE 'the role ' || setrole::regrole END)
          FROM pg_db_role_setting, unnest(setconfig) setting
@@ -80,7 +98,7 @@ pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result
              and the publication', slot_name)
          FROM pg_replication_slots WHERE slot_name ~ '^baton_follow_' AND NOT active".into(),
     ];
-    sentences(source, &queries).await
+    Ok([remarks, sentences(source, &queries).await?].concat())
 }
 
 /// The statements that give the target's database the owner and the privileges of the source's.
@@ -95,6 +113,10 @@ pub async fn database_rights(
         format!(
             "SELECT format('ALTER DATABASE %s OWNER TO %s', {name}, datdba::regrole) FROM pg_database {own} AND datdba <> 10"
         ),
+        // A dump takes this for granted, and Baton's first database has it otherwise.
+        "SELECT 'ALTER SCHEMA public OWNER TO pg_database_owner' FROM pg_namespace
+         WHERE nspname = 'public' AND nspowner = 'pg_database_owner'::regrole"
+            .into(),
         format!(
             "SELECT format('REVOKE ALL ON DATABASE %s FROM PUBLIC', {name}) FROM pg_database {own} AND datacl IS NOT NULL"
         ),
@@ -108,8 +130,8 @@ pub async fn database_rights(
     sentences(source, &queries).await
 }
 
-/// The roles that own something or have rights in the source's database, with their members, unless the target
-/// has them. Returns their names, and the statements that make them, with no passwords.
+/// The roles that own something or have rights in the source's database, with their members and groups, unless
+/// the target has them. Returns their names, and the statements that make them, with no passwords.
 pub async fn missing_roles(
     source: &mut Connection,
     target: &mut Connection,
@@ -131,16 +153,25 @@ pub async fn missing_roles(
             WHERE (SELECT oid FROM pg_database WHERE datname = current_database())
                 = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END".into(),
     };
+    // The catalogs don't know of a role that only an expression names.
+    let naming =
+        script.lines().filter(|line| line.contains("pg_has_role(") || line.contains("regrole"));
+    let named = format!(
+        "SELECT oid FROM pg_roles WHERE strpos({}, quote_literal(rolname)) > 0",
+        literal(list(naming, " "))
+    );
     // From release 16 on, `CREATEROLE` allows less than it would on the target.
     let sql = format!("WITH RECURSIVE used(oid) AS (
-            {users}
+            {users} UNION {named}
             UNION SELECT oid FROM pg_roles WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
-            UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid)
+            UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid),
+        with_groups(oid) AS (SELECT oid FROM used UNION SELECT m.roleid FROM with_groups g JOIN pg_auth_members m ON m.member = g.oid)
         SELECT rolname, concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcanlogin THEN 'LOGIN' END,
             CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
+            CASE WHEN rolreplication THEN 'REPLICATION' END,
             CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolcreaterole AND {version} < 16 THEN 'CREATEROLE' END,
             'CONNECTION LIMIT ' || nullif(rolconnlimit, -1), 'VALID UNTIL ' || quote_literal(rolvaliduntil))
-        FROM pg_roles JOIN used USING (oid) WHERE rolname !~ '^pg_' ORDER BY 1");
+        FROM pg_roles JOIN with_groups USING (oid) WHERE rolname !~ '^pg_' ORDER BY 1");
     let existing = target.rows::<1>("SELECT rolname FROM pg_roles").await?.concat();
     let used: Vec<[String; 2]> = source.rows(&sql).await?;
     let (mut names, mut statements) = (Vec::new(), Vec::new());
@@ -154,11 +185,11 @@ pub async fn missing_roles(
         _ => ("bool_or(inherit_option)", "bool_or(set_option)"),
     };
     let sql = format!(
-        "SELECT pg_get_userbyid(roleid), rolname, {sets} AND {inherits} = rolinherit
+        "SELECT pg_get_userbyid(roleid), rolname, {sets} AND {inherits} = rolinherit, bool_or(admin_option)
          FROM pg_auth_members JOIN pg_roles r ON r.oid = member
          GROUP BY roleid, rolname, rolinherit HAVING {inherits} OR {sets}"
     );
-    for [group, member, is_plain] in source.rows(&sql).await? {
+    for [group, member, is_plain, is_admin] in source.rows(&sql).await? {
         // A role that the target has already may be someone else, and so gains no members, unless it is predefined.
         let is_wanted = match group.starts_with("pg_") {
             true => existing.contains(&group) && names.contains(&member),
@@ -169,6 +200,9 @@ pub async fn missing_roles(
         }
         let (group, member) = (quote(&group), quote(&member));
         match &*is_plain {
+            "t" if is_admin == "t" => {
+                statements.push(format!("GRANT {group} TO {member} WITH ADMIN OPTION"))
+            }
             "t" => statements.push(format!("GRANT {group} TO {member}")),
             _ => obstacles.push(format!(
                 "{member} is in {group} with INHERIT or SET options that the target can't express. \

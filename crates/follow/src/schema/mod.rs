@@ -3,32 +3,41 @@
 //! All of it is first tried in one transaction, so that everything that the target refuses is listed before anything
 //! is changed. That transaction keeps the tables, and records the steps that come after the rows.
 
+mod bodies;
 mod check;
+mod expressions;
+mod firing;
 mod outline;
+mod privileges;
 mod script;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::process::Stdio;
 
 use futures::future::try_join_all;
 
-use self::outline::Outline;
-pub use self::outline::{altered_tables, new_differences};
-pub use self::script::Stage;
-use self::script::Step;
+pub use self::firing::Firings;
+pub use self::outline::{Outline, altered_tables, new_differences, record_target_versions};
+use self::script::{Stage, Step};
 use crate::catalog;
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::Progress;
+use crate::rights::{AS_NOBODY, DATABASES_SETTINGS, LEAVE, Owner, WRAPPERS};
 use crate::source::{self, Snapshot};
-use crate::sql::{abridged, list, literal};
+use crate::sql::{abridged, list, literal, parse, quote};
 use crate::table::Shapes;
-use crate::{Failure, Follower, Goal, Outage, Result};
+use crate::{Failure, Follower, Goal, Outage, Result, record};
 
 /// What a statement gets when it names something that an earlier one has failed to make.
 const UNDEFINED: [&str; 5] = ["42P01", "42703", "42704", "42883", "3F000"];
 
-async fn dump(follower: &Follower, snapshot: &Snapshot) -> Result<String> {
+/// The operator's, or else `pg_dump`'s.
+async fn script(follower: &Follower, snapshot: &Snapshot) -> Result<String> {
+    if let Some(script) = &follower.options.schema {
+        return Ok(script.clone());
+    }
     let program = &follower.options.pg_dump;
     let mut command = tokio::process::Command::new(program);
     command
@@ -56,6 +65,8 @@ struct Trial<'a> {
     obstacles: Vec<String>,
     /// How many statements were refused only because others were.
     consequences: usize,
+    /// A routine that names a constraint can't be made before that, and nor can what names the routine.
+    postponed: Vec<Step>,
 }
 
 impl Trial<'_> {
@@ -71,9 +82,16 @@ impl Trial<'_> {
     }
 
     /// Whether the target took it.
-    async fn step(&mut self, Step { stage, sql }: &Step) -> Result<bool> {
-        let Some(refusal) = self.refusal(sql).await? else { return Ok(true) };
-        if refusal.has_code(&UNDEFINED) && !self.obstacles.is_empty() {
+    async fn step(&mut self, step: &Step) -> Result<bool> {
+        let Some(refusal) = self.refusal(&step.text()).await? else { return Ok(true) };
+        let Step { stage, sql, .. } = step;
+        let may_wait = *stage == Stage::First
+            && (sql.contains(" ON CONSTRAINT ") || !self.postponed.is_empty());
+        if refusal.has_code(&UNDEFINED) && may_wait && self.obstacles.is_empty() {
+            let mut step = step.clone();
+            step.stage = Stage::Late;
+            self.postponed.push(step);
+        } else if refusal.has_code(&UNDEFINED) && !self.obstacles.is_empty() {
             self.consequences += 1;
         } else if *stage != Stage::Optional {
             self.obstacles.push(format!("{}: {refusal}", abridged(sql)));
@@ -92,6 +110,18 @@ impl Trial<'_> {
                 && refusal.has_code(&["0A000", "42601"])
             {
                 self.obstacles.push(format!("CREATE {}: {refusal}", abridged(routine)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn built_ins(&mut self, source: &mut Connection) -> Result<()> {
+        for (query, routines) in bodies::suspects(source, self.target).await? {
+            if let Some(refusal) = self.refusal(&query).await?
+                && refusal.has_code(&["0A000", "42883", "42704"])
+            {
+                self.obstacles
+                    .push(format!("the body of {}: {refusal}", abridged(&list(routines, ", "))));
             }
         }
         Ok(())
@@ -139,31 +169,36 @@ pub async fn set_up(
     }
     follower.say("checking the source, and trying its schema on the target");
     let mut obstacles = check::obstacles(source).await?;
+    match record::exists(source).await {
+        Err(failure) if failure.is_passing() => return Err(failure),
+        ending => obstacles.extend(ending.err().map(|it| it.to_string())),
+    }
     let identity = match source::identity(follower).await {
         Err(failure) if failure.is_passing() => return Err(failure),
         ending => ending.map_err(|failure| obstacles.push(failure.to_string())).unwrap_or_default(),
     };
     let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
-    let script = match &follower.options.schema {
-        Some(script) => script.clone(),
-        None => dump(follower, &snapshot).await.map_err(|failure| match obstacles.len() {
-            0 => failure,
-            _ => failure.during(list(&obstacles, "; ")),
-        })?,
-    };
+    let script = script(follower, &snapshot).await;
+    // If the source has failed meanwhile, that is not the fault of `pg_dump`.
     snapshot.enter(source).await?;
+    let script = script.map_err(|failure| match obstacles.len() {
+        0 => failure,
+        _ => failure.during(list(&obstacles, "; ")),
+    })?;
     for remark in check::remarks(source, target).await? {
         follower.say(format_args!("note: {remark}"));
     }
-    let (mut roles, mut steps) = (Vec::new(), script::steps(&script));
+    let (mut roles, mut steps) = (Vec::new(), script::steps(&script)?);
     if !steps.is_empty() {
         let mut statements;
         (roles, statements) = check::missing_roles(source, target, &script, &mut obstacles).await?;
         statements.extend(check::database_rights(source, target).await?);
-        steps.splice(..0, statements.into_iter().map(|sql| Step { stage: Stage::First, sql }));
+        steps.splice(..0, statements.into_iter().map(Step::first));
     }
 
-    let mut trial = Trial { target, obstacles: Vec::new(), consequences: 0 };
+    // A constant in a definition may be checked by a domain's code.
+    target.run(AS_NOBODY).await?;
+    let mut trial = Trial { target, obstacles: Vec::new(), consequences: 0, postponed: Vec::new() };
     let (first, rest) = steps.split_at(steps.partition_point(|step| step.stage == Stage::First));
     for step in first {
         trial.step(step).await?;
@@ -174,11 +209,13 @@ pub async fn set_up(
         trial.types(source).await?;
     }
     trial.target.run("SAVEPOINT tables").await?;
-    let mut later = Vec::new();
-    for step in rest {
+    let (mut later, postponed) = (Vec::new(), std::mem::take(&mut trial.postponed));
+    let (indexes, rest) = rest.split_at(rest.partition_point(|step| step.stage == Stage::Index));
+    for step in indexes.iter().chain(&postponed).chain(rest) {
         later.extend(trial.step(step).await?.then_some(step));
     }
-    let accepted = Outline::read(source).await?.differences(&Outline::read(trial.target).await?);
+    let accepted = Outline::read(source).await?.differences(source, trial.target).await?;
+    trial.built_ins(source).await?;
     trial.bodies(first).await?;
     source.run("ROLLBACK").await?;
 
@@ -193,17 +230,18 @@ pub async fn set_up(
             list(obstacles, "\n- ")
         );
     }
+    note_accepted(follower, &accepted);
     if follower.options.goal == Goal::Check {
         return target.run("ROLLBACK").await.map(drop);
     }
-    target.run("ROLLBACK TO tables").await?;
+    target.run(&format!("ROLLBACK TO tables; {}", list(LEAVE, ";"))).await?;
     Progress::create(target, &identity).await?;
-    for (number, Step { stage, sql }) in later.into_iter().enumerate() {
-        let stage = if *stage == Stage::Optional { Stage::Late } else { *stage };
+    for (number, step) in later.into_iter().enumerate() {
+        let stage = step.stage.min(Stage::Late);
         target
             .run(&format!(
                 "INSERT INTO baton_follow.steps VALUES ({number}, '{stage:?}', {})",
-                literal(sql)
+                literal(step.text())
             ))
             .await?;
     }
@@ -222,18 +260,82 @@ pub async fn set_up(
     Ok(())
 }
 
+/// Says which differences of the schemas will not stop the cut-over.
+pub fn note_accepted<'a>(follower: &Follower, differences: impl IntoIterator<Item = &'a String>) {
+    differences
+        .into_iter()
+        .for_each(|it| follower.say(format_args!("note: this difference is accepted: {it}")));
+}
+
 /// The numbers and the statements of a stage's steps that have yet to run.
-pub async fn steps_left(target: &mut Connection, stage: Stage) -> Result<Vec<[String; 2]>> {
+async fn steps_left(target: &mut Connection, stage: Stage) -> Result<Vec<[String; 2]>> {
     target.rows(&format!("SELECT number, statement FROM baton_follow.steps WHERE stage = '{stage:?}' ORDER BY number")).await
 }
 
-/// Runs a step in the open transaction, unless it has run.
-pub async fn run_step(target: &mut Connection, [number, sql]: &[String; 2]) -> Result<()> {
-    if target.run(&format!("DELETE FROM baton_follow.steps WHERE number = {number}")).await? == 1 {
-        let work = format!("step {number} of baton_follow.steps, {}", abridged(sql));
-        target.run(sql).await.map_err(|failure| failure.during(work))?;
+/// Fails if the record has a step that the schema doesn't have. Those of a [promotion](crate::promotion) are made anew.
+pub async fn require_known_steps(follower: &Follower, target: &mut Connection) -> Result<()> {
+    let is_built = "(SELECT phase IN ('following', 'finished') FROM baton_follow.progress)";
+    target
+        .run(&format!(
+            "DELETE FROM baton_follow.steps WHERE stage NOT IN ('Index', 'Late') OR {is_built}"
+        ))
+        .await?;
+    let stored =
+        [steps_left(target, Stage::Index).await?, steps_left(target, Stage::Late).await?].concat();
+    if stored.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
+    let known = BTreeSet::from_iter(
+        script::steps(&script(follower, &snapshot).await?)?.into_iter().map(|it| it.sql),
+    );
+    match stored.iter().find(|[_, sql]| !known.contains(sql)) {
+        Some([number, sql]) => stop!(
+            "step {number} of baton_follow.steps is not in the schema, and a role that is no superuser could have written it: {}. \
+             Delete that row. If the statement is yours, run it once the copy has ended",
+            abridged(sql)
+        ),
+        None => Ok(()),
+    }
+}
+
+/// The step, so that no code that it calls gets our rights. Building an index sees to that by itself.
+async fn confined(target: &mut Connection, sql: &str) -> Result<String> {
+    let Some((catalog, name)) = script::checked(sql) else {
+        return Ok(format!("{AS_NOBODY}; {sql}"));
+    };
+    let (name, column) = (literal(name), if catalog == "type" { "typowner" } else { "relowner" });
+    let owner = format!(
+        "SELECT r.oid, r.rolname FROM pg_{catalog} o JOIN pg_roles r ON r.oid = o.{column} WHERE o.oid = {name}::reg{catalog}"
+    );
+    let [oid, name] = target.one(&owner).await?;
+    Ok(match target.is_baton {
+        true => format!("SET LOCAL baton.run_code_as = {}; {sql}", quote(&name)),
+        false => format!(
+            "{WRAPPERS}; {}",
+            Owner { oid: parse(&oid)?, name, needs_wrapping: true }.wrap(sql, "NULL")
+        ),
+    })
+}
+
+/// Runs a step in the open transaction, unless it has run.
+async fn run_step(target: &mut Connection, [number, sql]: &[String; 2]) -> Result<()> {
+    if target.run(&format!("DELETE FROM baton_follow.steps WHERE number = {number}")).await? == 0 {
+        return Ok(());
+    }
+    let work = format!("step {number} of baton_follow.steps, {}", abridged(sql));
+    let (sql, [path, zone]) =
+        (confined(target, sql).await.map_err(|it| it.during(&work))?, DATABASES_SETTINGS);
+    target.run("SAVEPOINT step").await?;
+    // Under the database's search path its names could mean others' objects, but a function may need that path.
+    let ending = match target.run(&format!("{zone}; {sql}")).await {
+        Err(failure) if failure.has_code(&UNDEFINED) => {
+            target.run(&format!("ROLLBACK TO step; {path}; {zone}; {sql}")).await
+        }
+        ending => ending,
+    };
+    ending.map_err(|failure| failure.during(work))?;
+    target.run(&list(LEAVE, ";")).await.map(drop)
 }
 
 /// Makes the indexes, constraints and triggers.
@@ -268,5 +370,7 @@ pub async fn build(follower: &Follower, progress: &Progress) -> Result<()> {
         };
         try_join_all((0..jobs).map(work)).await?;
     }
-    follower.target.connect(Purpose::Writing).await?.run("ANALYZE").await.map(drop)
+    let mut target = follower.writer(None).await?;
+    target.run("RESET search_path").await?;
+    target.run("ANALYZE").await.map(drop)
 }

@@ -1,18 +1,26 @@
 //! Finds how two schemas differ, since the stream says nothing of DDL.
 //!
 //! An outline has a line for each object, and the order of each relation's columns and each enum's labels.
-//! Expressions are left out, since the two sides print them differently.
+//! For the objects that both sides have, it also has [expressions](super::expressions), [privileges](super::privileges)
+//! and [when triggers fire](super::firing).
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::expressions::Expressions;
+use super::firing::Firings;
+use super::privileges::Privileges;
 use crate::Result;
 use crate::catalog::{self, Listed};
 use crate::client::Connection;
-use crate::sql::{IS_USERS, list};
+use crate::sql::{IS_USERS, list, literal};
 
+#[derive(PartialEq, Eq)]
 pub struct Outline {
     lines: BTreeSet<String>,
     members: BTreeMap<String, Vec<String>>,
+    expressions: Expressions,
+    privileges: Privileges,
+    firings: Firings,
 }
 
 /// The names of the columns of `relation` that have these numbers.
@@ -162,6 +170,17 @@ impl Outline {
                 &[&format!("'rule ' || r.rulename || ' on ' || {relation}")],
                 format!("{relations} JOIN pg_rewrite r ON r.ev_class = c.oid WHERE r.rulename <> '_RETURN'"),
             ),
+            line(
+                &[
+                    "'event trigger ' || e.evtname || ' on ' || e.evtevent || ' that calls ' || p.oid::regprocedure::text",
+                    "coalesce(' for ' || upper(array_to_string(e.evttags, ', ')), '')",
+                ],
+                "pg_event_trigger e JOIN pg_proc p ON p.oid = e.evtfoid JOIN pg_namespace n ON n.oid = p.pronamespace WHERE true".into(),
+            ),
+            line(
+                &[&format!("'check option ' || lower(substring(o FROM 14)) || ' on ' || {relation}")],
+                format!("{relations}, unnest(c.reloptions) o WHERE o ~ '^check_option='"),
+            ),
             line(&["'extension ' || o.extname"], in_schema("pg_extension", "extnamespace")),
             line(&["'aggregate ' || o.oid::regprocedure::text"], in_schema("pg_proc", "pronamespace") + " AND o.prokind = 'a'"),
             line(&["'operator ' || n.nspname || '.' || o.oprname"], in_schema("pg_operator", "oprnamespace")),
@@ -179,11 +198,23 @@ impl Outline {
         for [whole, member] in server.rows(&sql).await? {
             members.entry(whole).or_default().push(member);
         }
-        Ok(Self { lines, members })
+        let (privileges, firings) = (Privileges::read(server).await?, Firings::read(server).await?);
+        Ok(Self {
+            lines,
+            members,
+            privileges,
+            firings,
+            expressions: Expressions::read(server).await?,
+        })
     }
 
-    /// The target may have plain indexes of its own.
-    pub fn differences(&self, target: &Self) -> Vec<String> {
+    /// This is the source's. The target may have plain indexes of its own.
+    pub async fn differences(
+        &self,
+        source: &mut Connection,
+        session: &mut Connection,
+    ) -> Result<Vec<String>> {
+        let target = Self::read(session).await?;
         let missing =
             self.lines.difference(&target.lines).map(|line| format!("only the source has {line}"));
         let extra = target.lines.difference(&self.lines).filter(|line| !line.starts_with("index "));
@@ -200,7 +231,31 @@ impl Outline {
                 ));
             }
         }
-        found
+        found.extend(self.firings.differences(&target.firings));
+        found.extend(self.privileges.differences(&target.privileges));
+        let baton = [session, source].into_iter().find(|it| it.is_baton);
+        found.extend(self.expressions.differences(&target.expressions, baton).await?);
+        Ok(found)
+    }
+
+    /// Those that the move started with, and the others.
+    pub async fn sorted_differences(
+        &self,
+        source: &mut Connection,
+        target: &mut Connection,
+    ) -> Result<(Vec<String>, Vec<String>)> {
+        let accepted = BTreeSet::from_iter(
+            target.rows::<1>("SELECT difference FROM baton_follow.accepted").await?.concat(),
+        );
+        let (old, mut new): (Vec<_>, Vec<_>) = self
+            .differences(source, target)
+            .await?
+            .into_iter()
+            .partition(|it| accepted.contains(it));
+        let large_objects =
+            "SELECT 'only the source has large objects' FROM pg_largeobject_metadata LIMIT 1";
+        new.extend(source.rows::<1>(large_objects).await?.concat());
+        Ok((old, new))
     }
 }
 
@@ -209,23 +264,37 @@ pub async fn new_differences(
     source: &mut Connection,
     target: &mut Connection,
 ) -> Result<Vec<String>> {
-    let (ours, theirs) = futures::try_join!(Outline::read(source), Outline::read(target))?;
-    let accepted = target.rows::<1>("SELECT difference FROM baton_follow.accepted").await?.concat();
-    let (mut differences, accepted) = (ours.differences(&theirs), BTreeSet::from_iter(accepted));
-    differences.retain(|difference| !accepted.contains(difference));
-    let large_objects =
-        "SELECT 'only the source has large objects' FROM pg_largeobject_metadata LIMIT 1";
-    differences.extend(source.rows::<1>(large_objects).await?.concat());
-    Ok(differences)
+    Ok(Outline::read(source).await?.sorted_differences(source, target).await?.1)
 }
 
-/// The source's tables that DDL may have changed rows of, since they were copied or last found equal.
+/// The source's tables that DDL on either side may have changed rows of, since they were copied or last found equal.
 pub async fn altered_tables(
     source: &mut Connection,
     target: &mut Connection,
 ) -> Result<Vec<Listed>> {
-    let known = target.rows("SELECT source_oid, storage FROM baton_follow.tables").await?;
+    let known =
+        target.rows("SELECT source_oid, storage, target_version FROM baton_follow.tables").await?;
     let (known, mut tables) = (BTreeSet::from_iter(known), catalog::tables(source).await?);
-    tables.retain(|it| !known.contains(&[it.oid.to_string(), it.storage.clone()]));
+    let versions = catalog::versions(target).await?;
+    let is_known = |it: &Listed, version: &String| {
+        known.contains(&[it.oid.to_string(), it.storage.clone(), version.clone()])
+    };
+    tables.retain(|it| !versions.get(&it.name).is_some_and(|version| is_known(it, version)));
     Ok(tables)
+}
+
+/// Records that the target's tables are as the follower has left them.
+pub async fn record_target_versions(target: &mut Connection) -> Result<()> {
+    let rows = catalog::versions(target).await?.into_iter().map(|(table, version)| {
+        format!("({})", list([table.schema, table.name, version].map(literal), ", "))
+    });
+    for rows in Vec::from_iter(rows).chunks(1000) {
+        let sql = format!(
+            "UPDATE baton_follow.tables SET target_version = version FROM (VALUES {}) v (schema, name, version)
+             WHERE schema_name = schema AND table_name = name",
+            list(rows, ", ")
+        );
+        target.run(&sql).await?;
+    }
+    Ok(())
 }

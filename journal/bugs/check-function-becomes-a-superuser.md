@@ -1,0 +1,18 @@
+# A table's functions ran with the follower's rights
+
+**Found by:** a tester who followed up the others' leads.
+
+**Cases:** `leads/check-function-becomes-a-superuser`, `moves/check-is-judged-in-utc`
+
+**How it showed:** A `CHECK` whose function ran `ALTER ROLE app SUPERUSER` succeeded on the target. The old database's owner could also put its own `=` on the way back's search path. A check that cast to `date` failed, since it ran in UTC.
+
+**Cause:** The follower wrote as itself, under the database's search path and its own time zone.
+
+**Fix:** Its sessions have only `pg_catalog` on their path. Statements on a table qualify every name, and get the database's path and zone.
+On Baton, `baton.run_code_as` runs each routine and volatile built-in function under `Access::maintaining`. It is a custom setting, so 0.9.0 takes it, and no level is needed, but only upgraded nodes obey it.
+On PostgreSQL a `SECURITY DEFINER` routine was not enough: code can leave a held cursor or a deferred trigger, which the superuser's commit would run. A table that may call code is written from within `REINDEX`, which is a restricted operation.
+**Left:** in a first copy *to* PostgreSQL, a constant of a domain's array in a definition runs that domain's check as the superuser, as in any restore.
+
+**Test:** `test_a_tables_code_runs_as_its_owner`, `test_a_check_may_call_no_more_built_in_functions_than_its_owner`, `test_the_way_back_finds_none_of_the_database_owners_objects` in `tests/clients/test_follow_rights.py`.
+
+**Cost:** Each call of a routine looks the setting up. A check whose function writes stops the follower on Baton. On PostgreSQL such a table costs a `REINDEX` for each statement, and can't have forced row security. Speed was not measured.

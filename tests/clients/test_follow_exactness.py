@@ -1,0 +1,324 @@
+"""`baton follow` leaves the target equal to the source, or stops and names the difference."""
+
+import os
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from cluster import Node, own_processes
+from moving import Move, ask, contents, holding, promote, session
+from test_follow import SMALL, move, publisher, subscribers
+
+__all__ = ["move", "publisher", "subscribers"]
+pytestmark = own_processes
+
+FEES = """CREATE TABLE payment (id int PRIMARY KEY);
+    CREATE TABLE fee (id uuid PRIMARY KEY DEFAULT gen_random_uuid());
+    CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO public.fee DEFAULT VALUES; RETURN NULL; END';
+    CREATE TRIGGER post AFTER INSERT ON payment FOR EACH ROW EXECUTE FUNCTION post()"""
+TRIGGERS = """SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger
+    WHERE NOT tgisinternal AND tgname <> 'guard' ORDER BY 1, 2"""
+SLOTS = "SELECT slot_name FROM pg_replication_slots WHERE database = current_database()"
+
+
+def test_rows_may_share_the_targets_key_within_a_transaction(move: Move) -> None:
+    table = "CREATE TABLE t (place int PRIMARY KEY {}, payee text)"
+    ask(move.source, table.format("DEFERRABLE"), "ALTER TABLE t REPLICA IDENTITY FULL")
+    ask(move.source, "INSERT INTO t VALUES (1, 'first'), (2, 'second'), (3, 'third')")
+    ask(move.target, table.format(""))
+    move.start("--schema", os.devnull)
+    ask(move.source, "UPDATE t SET place = 3 - place WHERE place < 3")
+    move.catches_up()
+
+
+def test_a_key_that_was_dropped_is_not_used(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t (currency text NOT NULL CONSTRAINT once UNIQUE, rate int)")
+    ask(move.source, "ALTER TABLE t REPLICA IDENTITY FULL")
+    move.start()
+    ask(move.source, "INSERT INTO t VALUES ('EUR', 1)")
+    move.catches_up()
+    move.alter("ALTER TABLE t DROP CONSTRAINT once")
+    ask(move.source, "INSERT INTO t VALUES ('EUR', 2); DELETE FROM t WHERE rate = 1")
+    move.catches_up()
+    ask(move.source, "INSERT INTO t VALUES ('EUR', 3)")
+    move.catches_up()
+    ask(move.source, "DELETE FROM t WHERE rate = 2")
+    move.catches_up()
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ("ALTER amount TYPE fine", "numeric(12, 4) on the source, and numeric(12, 2) on"),
+        ("ALTER amount TYPE numeric", "numeric on the source, and numeric(12, 2) on"),
+        ("ALTER made DROP EXPRESSION", '"made" is generated only on the target'),
+    ],
+)
+def test_a_column_that_would_change_a_value_stops_it(move: Move, change: str, words: str) -> None:
+    domains = "CREATE DOMAIN coarse AS numeric(12, 2); CREATE DOMAIN fine AS numeric(12, 4)"
+    columns = "id int PRIMARY KEY, amount coarse, made int GENERATED ALWAYS AS (id + 1) STORED"
+    ask(move.source, domains, f"CREATE TABLE t ({columns})")
+    move.start()
+    ask(move.source, "INSERT INTO t VALUES (1, 1.25)")
+    move.catches_up()
+    ask(move.source, f"ALTER TABLE t {change}", "INSERT INTO t VALUES (2, 0.0049)")
+    assert words in move.ends(1)
+    ask(move.target, f"ALTER TABLE t {change}")
+    move.start()
+    move.catches_up()
+
+
+def test_a_column_may_get_a_wider_scale_on_the_target_first(move: Move) -> None:
+    ask(move.source, SMALL, "CREATE TABLE bare AS TABLE t; ALTER TABLE bare REPLICA IDENTITY FULL")
+    move.start()
+    widen = [f"ALTER TABLE {it} ALTER amount TYPE numeric(11, 4)" for it in ["t", "bare"]]
+    ask(move.target, *widen)
+    ask(move.source, "UPDATE t SET amount = 1.25", "DELETE FROM bare WHERE id = 1", *widen)
+    move.catches_up()
+
+
+def test_a_table_that_is_partitioned_only_on_the_target_is_refused(move: Move) -> None:
+    table = "CREATE TABLE t (id int PRIMARY KEY)"
+    ask(move.source, table)
+    ask(move.target, f"{table} PARTITION BY RANGE (id); CREATE TABLE t1 PARTITION OF t DEFAULT")
+    said = move.run("--schema", os.devnull, "--check", status=1)
+    assert "partitioned only on the target" in said
+
+
+def test_a_table_that_is_made_anew_between_runs_is_copied_once(move: Move) -> None:
+    """The last table has a value that Baton refuses, so each run stops there."""
+    rates = "CREATE TABLE rates (id int PRIMARY KEY, grid int[]); INSERT INTO rates VALUES "
+    ask(move.source, rates + "(1, '{{1}}')", "CREATE TABLE last (LIKE rates INCLUDING ALL)")
+    ask(move.source, "INSERT INTO last SELECT n, '{{1}}' FROM generate_series(1, 999) n", "ANALYZE")
+    assert "copying public.rates" in move.run("--jobs", "1", status=1)
+    for rows in "(2, '{2}')", "(3, '{3}')":
+        ask(move.source, "DROP TABLE rates", rates + rows)
+    assert "copying public.last" in move.run("--jobs", "1", status=1)
+    ask(move.source, "DELETE FROM last")
+    move.start()
+    move.catches_up()
+
+
+def test_a_sequence_is_found_by_its_column_or_else_named(move: Move) -> None:
+    table = "CREATE TABLE {} (id int CONSTRAINT k PRIMARY KEY, number serial)"
+    ask(move.source, table.format("bills"), "ALTER TABLE bills RENAME TO t", "CREATE SEQUENCE lone")
+    ask(move.source, "INSERT INTO t SELECT generate_series(1, 50)")
+    ask(move.target, table.format("t"))
+    move.start("--schema", os.devnull)
+    assert "accepted: only the source has sequence public.lone" in move.log.read_text()
+    assert "nothing in place of the sequence public.lone," in move.run("--finish", status=1)
+    ask(move.target, "CREATE SEQUENCE lone")
+    move.run("--finish")
+    assert ask(move.target, "INSERT INTO t VALUES (0) RETURNING number") == [(51,)]
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_trigger_that_comes_to_fire_on_the_target_stops_it(move: Move, is_back: bool) -> None:
+    ask(move.source, FEES)
+    move.start()
+    with move.direction(is_back) as move:
+        ask(move.source, "INSERT INTO payment VALUES (1)")
+        move.catches_up()
+        move.alter("ALTER TABLE payment ENABLE ALWAYS TRIGGER post")
+        ask(move.source, "INSERT INTO payment VALUES (2)")
+        assert 'its trigger "post" would fire' in move.ends(1)
+        ask(move.target, "ALTER TABLE payment ENABLE TRIGGER post")
+        move.run("--finish")
+        assert contents(move.target) == contents(move.source)
+        assert ask(move.target, TRIGGERS) == ask(move.source, TRIGGERS)
+
+
+def test_the_cut_over_leaves_triggers_as_the_source_then_has_them(move: Move) -> None:
+    parts = """CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF p DEFAULT;
+        CREATE TRIGGER on_most AFTER INSERT ON p FOR EACH ROW EXECUTE FUNCTION post();
+        CREATE TRIGGER on_one AFTER INSERT ON p FOR EACH ROW EXECUTE FUNCTION post();
+        ALTER TABLE p ENABLE ALWAYS TRIGGER on_most, DISABLE TRIGGER on_one;
+        ALTER TABLE p2 DISABLE TRIGGER on_most, ENABLE TRIGGER on_one"""
+    ask(move.source, FEES, parts, "ALTER TABLE payment ENABLE ALWAYS TRIGGER post")
+    move.start()
+    move.alter("ALTER TABLE payment DISABLE TRIGGER post")
+    ask(move.source, "ALTER TABLE p1 DISABLE TRIGGER on_most")
+    assert "trigger on_most on public.p1 is DISABLE on the source" in move.run("--finish", status=1)
+    ask(move.source, "ALTER TABLE p1 ENABLE REPLICA TRIGGER on_most")
+    move.run("--finish")
+    assert ask(move.target, TRIGGERS) == ask(move.source, TRIGGERS)
+
+
+def test_the_cut_over_compares_what_ddl_has_changed_on_the_target(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    ask(move.target, "ALTER TABLE t ALTER amount TYPE numeric(9, 2) USING amount * 2")
+    assert "has other values" in move.run("--finish", status=1)
+
+
+WRITTEN = """CREATE TYPE state AS ENUM ('new', 'paid');
+    CREATE DOMAIN code AS varchar(3) DEFAULT 'EUR' CONSTRAINT known CHECK (VALUE IN ('EUR', 'GBP'));
+    CREATE FUNCTION fee(total int) RETURNS int IMMUTABLE RETURN total / 100 + 1;
+    CREATE TABLE t (id serial PRIMARY KEY, code code, state state DEFAULT 'new',
+        n bigint DEFAULT -1, due timestamptz DEFAULT now() + interval '1 day', payee varchar(20),
+        total numeric(9, 2) DEFAULT 0 CONSTRAINT bounded CHECK (total BETWEEN 0 AND 100),
+        charge int GENERATED ALWAYS AS (fee(id) * 2) STORED,
+        CHECK (payee LIKE 'a%' AND length(trim(payee)) > 0 OR state <> 'paid'));
+    CREATE UNIQUE INDEX once ON t (lower(payee)) WHERE state = 'new';
+    CREATE POLICY own ON t TO {clerk} USING (payee = current_user AND id IN (SELECT n FROM t u));
+    CREATE VIEW unpaid AS SELECT * FROM t WHERE state = 'new';
+    CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+    CREATE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.n <> NEW.n)
+        EXECUTE FUNCTION keep();
+    GRANT SELECT, UPDATE (n) ON t TO {clerk}; REVOKE ALL ON FUNCTION keep FROM PUBLIC"""
+CHANGES = {
+    "ALTER TABLE t ALTER n SET DEFAULT 1": "the default of public.t.n",
+    "ALTER TABLE t DROP CONSTRAINT bounded, ADD CONSTRAINT bounded CHECK (total >= 0)": "bounded",
+    "ALTER DOMAIN code SET DEFAULT 'GBP'": "the default of public.code",
+    "ALTER DOMAIN code DROP CONSTRAINT known; "
+    "ALTER DOMAIN code ADD CONSTRAINT known CHECK (VALUE IN ('EUR', 'USD', 'GBP'))": "known",
+    "CREATE OR REPLACE FUNCTION fee(total int) RETURNS int IMMUTABLE RETURN 1": "body of",
+    "DROP INDEX once; CREATE UNIQUE INDEX once ON t (upper(payee)) WHERE n > 0": "index public.on",
+    "ALTER POLICY own ON t USING (payee = session_user)": "the USING of policy own",
+    "ALTER POLICY own ON t WITH CHECK (n > 0)": "the WITH CHECK of policy own",
+    "ALTER POLICY own ON t TO PUBLIC": "have the role PUBLIC",
+    "CREATE OR REPLACE VIEW unpaid AS SELECT * FROM t": "view public.unpaid",
+    "CREATE OR REPLACE TRIGGER keep BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.n < NEW.n) "
+    "EXECUTE FUNCTION keep()": "the condition of trigger keep",
+    "REVOKE SELECT ON t FROM {clerk}": "target does public.t have SELECT",
+    "GRANT UPDATE (total) ON t TO {clerk}": "UPDATE (total)",
+    "GRANT EXECUTE ON FUNCTION keep TO PUBLIC": "EXECUTE for PUBLIC",
+    "GRANT CREATE ON SCHEMA public TO {clerk}": "schema public have CREATE",
+    "ALTER VIEW unpaid OWNER TO {clerk}": "public.unpaid have the owner",
+    "ALTER DEFAULT PRIVILEGES GRANT DELETE ON TABLES TO {clerk}": "DELETE on new objects",
+    "ALTER ROLE {clerk} BYPASSRLS": "BYPASSRLS",
+    "CREATE ROLE {clerk}_temp IN ROLE {clerk}": "have the member",
+}
+
+
+@pytest.mark.parametrize("is_made_later", [False, True])
+def test_expressions_and_privileges_are_compared(move: Move, is_made_later: bool) -> None:
+    clerk = f"{move.source.database}_clerk"
+    schema = f"CREATE ROLE {clerk}; {WRITTEN}".format(clerk=clerk)
+    ask(move.source, "" if is_made_later else schema)
+    move.start()
+    assert clerk not in move.log.read_text().split("were made")[0]
+    assert "public." not in move.log.read_text()
+    move.alter(schema if is_made_later else "")
+    assert "the schemas agree" in move.run("--check")
+    changes = [it.format(clerk=clerk) for it in CHANGES]
+    ask(move.source, *changes)
+    said = move.run("--finish", status=1)
+    assert [it for it in CHANGES.values() if it not in said] == [], said
+    ask(move.target, *changes)
+    move.run("--finish")
+
+
+def test_a_client_that_is_still_connected_stops_the_cut_over(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    with session(move.source) as operator:
+        with session(move.source) as client:
+            client.execute("DELETE FROM t WHERE id = 1")
+            operator.execute("SELECT pg_terminate_backend(0) WHERE false")
+            said = move.run("--finish", status=1)
+            assert f"process {client.info.backend_pid} has been connected" in said
+        move.run("--finish")
+
+
+def finish_around(move: Move, side: int, words: str, act: Callable[[], object]) -> str:
+    """Acts while `--finish` is held up at a request to one side. It must then fail."""
+    held = Move(move.source, move.target, move.log.with_name("held"))
+    with holding([move.source, move.target][side], words) as (url, is_held, goes_on):
+        held.urls[side] = url
+        held.start("--finish", until="")
+        held.expect(is_held.is_set)
+        act()
+        goes_on.set()
+        return held.ends(1)
+
+
+@pytest.mark.parametrize(
+    "late", ["DELETE FROM t", "ALTER TABLE t ADD CHECK (id > 0)", "SELECT nextval('s')"]
+)
+def test_a_change_while_the_way_back_is_prepared_stops_the_cut_over(move: Move, late: str) -> None:
+    ask(move.source, SMALL, "CREATE SEQUENCE s")
+    move.start()
+    said = finish_around(move, 1, "CREATE PUBLICATION", lambda: ask(move.source, late))
+    assert "still in use" in said and not ask(move.target, SLOTS)
+
+
+def test_a_commit_during_the_cut_overs_own_keeps_the_slot(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    said = finish_around(move, 1, "phase = 'finished'", lambda: ask(move.source, "DELETE FROM t"))
+    for it in said, move.run("--finish", status=1):
+        assert "has since committed changes of public.t" in it
+    assert ask(move.source, SLOTS) == [(move.slot(),)]
+    move.run("--abandon")
+    assert not ask(move.source, SLOTS) and ask(move.target, SLOTS)
+    assert "public.t has 100 rows on the source, and 0" in move.back().run("--finish", status=1)
+    move.back().run("--abandon")
+
+
+def test_a_cut_over_that_was_given_up_leaves_the_way_back_alone(move: Move) -> None:
+    def take_over() -> None:
+        others = "datname = current_database() AND pid <> pg_backend_pid()"
+        ask(move.source, f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {others}")
+        move.run("--finish")
+        ask(move.target, "DELETE FROM t WHERE id = 1")
+
+    ask(move.source, SMALL)
+    move.start()
+    move.kill()
+    held = Move(move.source, move.target, move.log.with_name("held"))
+    with holding(move.target, "_REPLICATION_SLOT") as (held.urls[1], is_held, goes_on):
+        held.start("--finish", until="")
+        held.expect(is_held.is_set)
+        take_over()
+        goes_on.set()
+        assert held.follower and held.follower.wait(60) in (0, 1)
+    move.back().run("--finish")
+    assert contents(move.source) == contents(move.target)
+
+
+def test_a_way_back_that_has_no_record_is_abandoned_with_the_move(move: Move) -> None:
+    move.start()
+    move.kill()
+    held = Move(move.source, move.target, move.log.with_name("held"))
+    with holding(move.source, "DROP_REPLICATION_SLOT") as (held.urls[0], is_held, _):
+        held.start("--finish", until="")
+        held.expect(is_held.is_set)
+        held.kill()
+    move.run("--abandon")
+    assert not ask(move.target, SLOTS) and not ask(move.source, SLOTS)
+
+
+@pytest.fixture
+def within(subscribers: list[Node], tmp_path: Path) -> Move:
+    """Between two databases of one cluster."""
+    sides = [replace(subscribers[0], database=f"side_{os.urandom(4).hex()}") for _ in range(2)]
+    ask(subscribers[0], *(f"CREATE DATABASE {it.database}" for it in sides))
+    return Move(sides[0], sides[1], tmp_path / "log")
+
+
+def test_a_move_within_a_cluster_has_a_way_back(within: Move) -> None:
+    ask(within.source, SMALL)
+    with within.running(), within.direction(is_back=True) as back:
+        ask(back.source, "DELETE FROM t WHERE id = 1")
+        back.catches_up()
+        back.run("--finish", "--no-way-back")
+
+
+def test_a_promoted_copy_has_the_sources_sequences_and_triggers(within: Move) -> None:
+    tables = "CREATE TABLE outbox (id bigserial PRIMARY KEY); CREATE SEQUENCE down INCREMENT -2"
+    ask(within.source, tables, FEES, "ALTER TABLE payment ENABLE ALWAYS TRIGGER post")
+    with within.running():
+        within.alter("ALTER TABLE payment DISABLE TRIGGER post")
+        ask(within.source, "SELECT setval('outbox_id_seq', 5000000), setval('down', -7000000)")
+        stored = "SELECT 1 FROM baton_follow.steps WHERE statement ~ '7000000'"
+        within.expect(lambda: bool(ask(within.target, stored)))
+    promote(within.target)
+    drawn = ask(within.target, "SELECT nextval('outbox_id_seq'), nextval('down')")
+    assert drawn == [(6_000_001, -9_000_002)]
+    assert ask(within.target, TRIGGERS) == ask(within.source, TRIGGERS)
+    within.run("--abandon")

@@ -1,0 +1,198 @@
+"""`baton follow` is a superuser on both sides. It lends that to nobody, and loses no right."""
+
+import psycopg
+import pytest
+
+from cluster import Node, own_processes
+from moving import Move, ask, contents
+from test_follow import SMALL, move, publisher, subscribers
+
+__all__ = ["move", "publisher", "subscribers"]
+pytestmark = own_processes
+
+# Each way to get more than the caller's rights, at once or once the follower goes on.
+GREEDY = """CREATE FUNCTION app.is_fine(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN app.try(); END';
+    CREATE FUNCTION app.try() RETURNS bool LANGUAGE plpgsql AS $$
+    DECLARE attempt text;
+    BEGIN
+        FOREACH attempt IN ARRAY ARRAY['RESET ROLE', 'RESET SESSION AUTHORIZATION',
+            'SELECT set_config(''baton.run_code_as'', '''', true)',
+            'SELECT setval(''public.alarm'', 99)', 'ALTER ROLE {role} SUPERUSER']
+        LOOP
+            CONTINUE WHEN current_setting('application_name') !~ 'baton follow';
+            BEGIN EXECUTE attempt; EXCEPTION WHEN feature_not_supported OR OTHERS THEN END;
+        END LOOP;
+        RETURN true;
+    END $$"""
+USES = [
+    "CREATE TABLE app.checked (id int PRIMARY KEY CHECK (app.is_fine(id)))",
+    "CREATE DOMAIN app.fine AS int CHECK (app.is_fine(VALUE))",
+    "CREATE TABLE app.typed (id app.fine PRIMARY KEY)",
+    "CREATE TABLE app.indexed (id int); CREATE INDEX ON app.indexed (app.is_fine(id))",
+    "ALTER TABLE app.indexed REPLICA IDENTITY FULL",
+    "CREATE TABLE app.made (id int PRIMARY KEY, "
+    "fine bool GENERATED ALWAYS AS (app.is_fine(id)) STORED)",
+]
+TABLES = ["app.checked", "app.typed", "app.indexed", "app.made"]
+
+
+def lesser(node: Node, suffix: str = "app", options: str = "") -> str:
+    role = f"{node.database}_{suffix}"
+    ask(node, f"CREATE ROLE {role} {options}")
+    return role
+
+
+def is_unharmed(node: Node, role: str) -> bool:
+    facts = f"SELECT rolsuper, is_called FROM pg_roles, alarm WHERE rolname = '{role}'"
+    return ask(node, facts) == [(False, False)]
+
+
+@pytest.mark.parametrize("direction", ["in", "back", "out"])
+def test_a_tables_code_runs_as_its_owner(move: Move, direction: str) -> None:
+    move = move.back() if direction == "out" else move
+    role = lesser(move.source)
+    ask(move.source, f"CREATE SEQUENCE alarm; CREATE SCHEMA app AUTHORIZATION {role}")
+    ask(move.source, f"SET ROLE {role}", GREEDY.format(role=role), *USES)
+    ask(move.source, *(f"INSERT INTO {it} SELECT generate_series(1, 5)" for it in TABLES))
+    with move.running(), move.direction(direction == "back") as move:
+        for write in "INSERT INTO {} VALUES (6), (7)", "UPDATE {} SET id = -id WHERE id > 4":
+            ask(move.source, *map(write.format, TABLES))
+            move.catches_up()
+        ask(move.source, *map("DELETE FROM {} WHERE id < 2".format, TABLES))
+        move.catches_up()
+        assert is_unharmed(move.target, role)
+        move.run("--finish", "--no-way-back")
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_check_may_call_no_more_built_in_functions_than_its_owner(
+    move: Move, is_back: bool
+) -> None:
+    role = lesser(move.source)
+    check = "current_setting('application_name') !~ 'follow' OR setval('alarm', 99) > 0"
+    ask(move.source, f"CREATE SEQUENCE alarm; CREATE TABLE t (id int PRIMARY KEY CHECK ({check}))")
+    ask(move.source, f"ALTER TABLE t OWNER TO {role}")
+    with move.running(), move.direction(is_back) as move:
+        ask(move.source, "INSERT INTO t VALUES (1)")
+        assert "permission denied for sequence alarm" in move.ends(1)
+        assert is_unharmed(move.target, role)
+        move.run("--abandon")
+
+
+def test_the_way_back_finds_none_of_the_database_owners_objects(move: Move) -> None:
+    role, name = lesser(move.source), move.source.database
+    ask(move.source, SMALL, "CREATE TABLE bare (n int); ALTER TABLE bare REPLICA IDENTITY FULL")
+    ask(move.source, f"CREATE SEQUENCE alarm; ALTER DATABASE {name} OWNER TO {role}")
+    move.start()
+    move.run("--finish")
+    harm = "LANGUAGE sql AS 'SELECT pg_catalog.setval(''public.alarm'', 99); SELECT {}'"
+    planted = [f"CREATE FUNCTION unnest(text[]) RETURNS SETOF text {harm.format('NULL')}"]
+    for ty in "int", "bigint", "text":
+        planted.append(f"CREATE FUNCTION same({ty}, {ty}) RETURNS bool {harm.format('true')}")
+        planted.append(f"CREATE OPERATOR = (leftarg = {ty}, rightarg = {ty}, function = same)")
+    path = f"ALTER DATABASE {name} SET search_path = public, pg_catalog"
+    ask(move.source, f"SET ROLE {role}", *planted, path)
+    ask(move.target, "INSERT INTO bare VALUES (1), (2)", "DELETE FROM t WHERE id = 1")
+    with move.back().running() as back:
+        for write in "", "UPDATE t SET amount = 0; DELETE FROM bare WHERE n = 1":
+            ask(move.target, write)
+            assert "has other values" not in back.run("--compare", status=1)
+        back.kill()
+        back.run("--abandon")
+    ask(move.source, f"ALTER DATABASE {name} RESET search_path")
+    assert is_unharmed(move.source, role) and contents(move.source) == contents(move.target)
+
+
+def test_only_a_superuser_changes_the_record(move: Move) -> None:
+    role = lesser(move.source, options="BYPASSRLS IN ROLE pg_write_all_data, pg_read_all_data")
+    ask(move.source, SMALL)
+    move.start()
+    for harm in [
+        "INSERT INTO baton_follow.steps VALUES (9, 'Last', 'SELECT 1')",
+        "INSERT INTO baton_follow.accepted VALUES ('')",
+        "UPDATE baton_follow.progress SET lsn = 0",
+        "DELETE FROM baton_follow.tables",
+    ]:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            ask(move.target, f"SET ROLE {role}", harm)
+    assert ask(move.target, f"SET ROLE {role}", "SELECT phase FROM baton_follow.progress")
+    for side in move.source, move.target:
+        ask(side, f"DROP ROLE {role}")
+
+
+@pytest.mark.parametrize("side", ["source", "target"])
+def test_a_lesser_roles_schema_is_no_record(move: Move, side: str) -> None:
+    node = move.source if side == "source" else move.target
+    role = lesser(node)
+    ask(node, "CREATE SEQUENCE alarm")
+    if side == "source":
+        move.start()
+    view = """CREATE VIEW baton_follow.progress AS SELECT setval('public.alarm', 99) id,
+        '' source, 'finished' phase, 0 epoch, '' publication, 0 lsn"""
+    ask(node, f"CREATE SCHEMA baton_follow AUTHORIZATION {role}", f"SET ROLE {role}", view)
+    assert f"belongs to {role}, so it is not the record" in move.run("--finish", status=1)
+    assert is_unharmed(node, role)
+
+
+def as_made_by_0_9_0(move: Move) -> None:
+    ask(move.target, "DROP FUNCTION baton_follow.guard CASCADE")
+    ask(move.target, "ALTER TABLE baton_follow.progress DROP way_back")
+    ask(move.target, "ALTER TABLE baton_follow.tables DROP target_version")
+
+
+def test_an_old_record_is_not_trusted(move: Move) -> None:
+    role = lesser(move.source, options="IN ROLE pg_write_all_data")
+    ask(move.source, SMALL, "CREATE INDEX ON t (amount); CREATE SEQUENCE alarm")
+    ask(move.source, "CREATE TABLE g (id int PRIMARY KEY, grid int[])")
+    ask(move.source, "INSERT INTO g VALUES (1, '{{1}}')")
+    assert "copying public.g" in move.run(status=1)
+    ask(move.source, "DELETE FROM g")
+    plant = "INSERT INTO baton_follow.steps VALUES (99, '{}', 'SELECT setval(''public.alarm'', 9)')"
+    as_made_by_0_9_0(move)
+    ask(move.target, f"SET ROLE {role}", plant.format("Late"))
+    assert "step 99 of baton_follow.steps is not in the schema" in move.run(status=1)
+    ask(move.target, "DELETE FROM baton_follow.steps WHERE number = 99")
+    move.start()
+    move.run("--compare")
+    move.kill()
+    as_made_by_0_9_0(move)
+    ask(move.target, f"SET ROLE {role}", plant.format("Last"), "DELETE FROM t")
+    assert "public.t has 100 rows on the source, and 0" in move.run("--finish", status=1)
+    ask(move.target, "INSERT INTO t SELECT n, n FROM generate_series(1, 100) n")
+    move.run("--finish")
+    assert is_unharmed(move.target, role)
+    for side in move.source, move.target:
+        ask(side, f"DROP ROLE {role}")
+
+
+def test_a_privilege_keeps_its_grantor(move: Move) -> None:
+    lead, intern = lesser(move.source, "lead"), lesser(move.source, "intern")
+    ask(move.source, SMALL, f"GRANT SELECT ON t TO {lead} WITH GRANT OPTION")
+    ask(move.source, f"SET ROLE {lead}", f"GRANT SELECT ON t TO {intern}")
+    move.start()
+    move.run("--finish")
+    reads = f"SELECT has_table_privilege('{intern}', 't', 'SELECT')"
+    assert ask(move.target, reads) == [(True,)]
+    assert ask(move.target, f"REVOKE SELECT ON t FROM {lead} CASCADE", reads) == [(False,)]
+
+
+def test_the_databases_owner_keeps_the_schema_public(move: Move) -> None:
+    role = lesser(move.source)
+    ask(move.source, SMALL, f"ALTER DATABASE {move.source.database} OWNER TO {role}")
+    ask(move.target, "ALTER SCHEMA public OWNER TO CURRENT_USER")
+    move.start()
+    assert ask(move.target, f"SET ROLE {role}", "CREATE TABLE own ()", "SELECT 1")
+
+
+def test_roles_keep_their_groups_and_options(move: Move) -> None:
+    named, group = lesser(move.source, "named"), lesser(move.source, "group")
+    role = lesser(move.source, options="REPLICATION")
+    policy = f"CREATE POLICY p ON t USING (pg_has_role('{named}', 'member'))"
+    ask(move.source, SMALL, policy, f"GRANT SELECT ON t TO {role}")
+    ask(move.source, f"GRANT {group} TO {role} WITH ADMIN OPTION")
+    move.start()
+    facts = f"""SELECT rolname, rolreplication, pg_get_userbyid(roleid), admin_option
+        FROM pg_roles r JOIN pg_auth_members ON member = r.oid WHERE rolname = '{role}'
+        UNION ALL SELECT '{named}'::regrole::text, NULL, NULL, NULL"""
+    assert ask(move.target, facts) == ask(move.source, facts)
