@@ -2,7 +2,7 @@
 
 **Found by:** a tester who followed up the others' leads.
 
-**Cases:** `leads/cut-over-enables-a-disabled-trigger`, `moves/steps-leave-the-dumps-order`
+**Cases:** `leads/cut-over-enables-a-disabled-trigger`, `moves/steps-leave-the-dumps-order`, and from a tester of the operator's tools `cut-over-misses-two-kinds-of-trigger`
 
 **How it showed:** A trigger that had been disabled on both sides fired after the cut-over. One that was disabled on a single partition did too. Two other schemas were refused that a restore takes.
 

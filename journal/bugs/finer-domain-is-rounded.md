@@ -13,4 +13,4 @@ If the domain has been dropped before the follower gets there, only its base is 
 
 **Test:** `test_a_column_that_would_change_a_value_stops_it`, `test_a_column_may_get_a_wider_scale_on_the_target_first` in `tests/clients/test_follow_exactness.py`.
 
-**Cost:** A connection to the source for each new description. PostgreSQL 18 sends generated columns like others, so there each description counts as new.
+**Cost:** One more session on the source.

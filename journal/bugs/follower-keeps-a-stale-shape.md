@@ -2,7 +2,7 @@
 
 **Found by:** a tester of `baton follow`. The trigger was shown by a tester who followed up the others' leads.
 
-**Cases:** `moves/dropped-key-loses-a-row`, `leads/new-trigger-fires-twice`
+**Cases:** `moves/dropped-key-loses-a-row`, `leads/new-trigger-fires-twice`, and from a tester of the operator's tools `cut-over-trusts-an-old-comparison` and `cut-over-misses-the-targets-rewrite`
 
 **How it showed:** After a unique constraint was dropped on both sides, the target kept an old row for good. After a trigger was made `ENABLE ALWAYS` on both, ten payments had 19 fees. `--finish` succeeded each time.
 

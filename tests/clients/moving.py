@@ -164,6 +164,7 @@ def holding(node: Node, words: str) -> Iterator[tuple[str, threading.Event, thre
                     is_held.set()
                     goes_on.wait()
                 sink.sendall(data)
+        with suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
 
     def accept() -> None:

@@ -102,6 +102,60 @@ def test_a_table_that_is_made_anew_between_runs_is_copied_once(move: Move) -> No
     move.catches_up()
 
 
+SHADOWED = """CREATE TABLE t (id int PRIMARY KEY, iban text, new_iban text);
+    CREATE TABLE shadow (LIKE t INCLUDING ALL); CREATE TABLE other (LIKE t INCLUDING ALL)"""
+REPLACEMENTS = {
+    "ALTER TABLE t RENAME TO old; ALTER TABLE shadow RENAME TO t": "that is public.shadow on",
+    "DROP TABLE t; ALTER TABLE shadow RENAME TO t": "that is public.shadow on",
+    "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, iban text)": "still an earlier one",
+    "ALTER TABLE t DROP iban; ALTER TABLE t RENAME new_iban TO iban": "is another column",
+    "ALTER TABLE t DROP new_iban, ADD new_iban text": "is another column",
+}
+
+
+@pytest.mark.parametrize("change", REPLACEMENTS)
+def test_a_name_that_has_gone_to_another_on_the_source_stops_it(move: Move, change: str) -> None:
+    ask(move.source, SHADOWED)
+    move.start()
+    ask(move.source, "INSERT INTO t VALUES (1); DELETE FROM t")
+    move.catches_up()
+    ask(move.source, change, "INSERT INTO t VALUES (2, 'DE02')")
+    assert REPLACEMENTS[change] in move.ends(1)
+    ask(move.target, change)
+    move.start()
+    move.catches_up()
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_follower_that_is_behind_renamings_and_drops_goes_on(move: Move, is_back: bool) -> None:
+    ask(move.source, SHADOWED, "INSERT INTO other VALUES (0)")
+    move.start()
+    with move.direction(is_back) as move:
+        move.kill()
+        ask(move.source, "INSERT INTO t VALUES (1); INSERT INTO shadow VALUES (2)")
+        ask(move.source, "UPDATE other SET iban = ''; TRUNCATE other")
+        move.alter(f"{next(iter(REPLACEMENTS))}; DROP TABLE other")
+        ask(move.source, "INSERT INTO t VALUES (3)")
+        move.start()
+        move.catches_up()
+        move.run("--finish")
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_the_cut_over_compares_values_that_travel_as_names(move: Move, is_back: bool) -> None:
+    types = "CREATE TYPE entry AS (subject regclass); CREATE VIEW jobs AS SELECT"
+    ask(move.source, types, "CREATE TABLE audit (id int PRIMARY KEY, entries entry[])")
+    move.start()
+    with move.direction(is_back) as move:
+        rotate = "ALTER VIEW jobs RENAME TO old; CREATE VIEW jobs AS SELECT"
+        ask(move.source, rotate, "INSERT INTO audit VALUES (1, '{(jobs)}')")
+        move.catches_up()
+        ask(move.target, rotate)
+        assert "(1) has other values" in move.run("--finish", status=1)
+        move.kill()
+        move.run("--abandon")
+
+
 def test_a_sequence_is_found_by_its_column_or_else_named(move: Move) -> None:
     table = "CREATE TABLE {} (id int CONSTRAINT k PRIMARY KEY, number serial)"
     ask(move.source, table.format("bills"), "ALTER TABLE bills RENAME TO t", "CREATE SEQUENCE lone")

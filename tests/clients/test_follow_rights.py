@@ -139,6 +139,7 @@ def as_made_by_0_9_0(move: Move) -> None:
     ask(move.target, "DROP FUNCTION baton_follow.guard CASCADE")
     ask(move.target, "ALTER TABLE baton_follow.progress DROP way_back")
     ask(move.target, "ALTER TABLE baton_follow.tables DROP target_version")
+    ask(move.target, "ALTER TABLE baton_follow.tables DROP target_oid, DROP columns")
 
 
 def test_an_old_record_is_not_trusted(move: Move) -> None:

@@ -100,10 +100,11 @@ async fn record_tables(
             ));
         }
         let catalog::Listed { oid, name, storage, .. } = table;
+        let pairing = shapes.pairing(&name);
         let storage = if doubtful.contains(&name) { String::new() } else { storage };
         let [schema, name, storage] = [name.schema, name.name, storage].map(literal);
         let row = format!(
-            "INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, 0, {storage})"
+            "INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, 0, {storage}, {pairing})"
         );
         target.run(&row).await?;
     }

@@ -23,7 +23,8 @@ pub struct Listed {
     pub file: String,
     /// It differs after any DDL that could have changed its rows, or their table's name, without a word in the stream.
     pub storage: String,
-    /// The stream may not give the target its rows: it is unlogged, or the target may compute a column otherwise.
+    /// The stream may not give the target its rows: it is unlogged, the target may compute a column otherwise,
+    /// or it holds a type such as `regclass`, whose values travel as names.
     pub escapes_stream: bool,
 }
 
@@ -37,6 +38,8 @@ pub struct Type {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     pub name: String,
+    /// Its `attnum`, which the stream doesn't give.
+    pub number: i16,
     pub ty: Type,
     /// What PostgreSQL's stream would call its type, if that is another. It has no domain's modifier, and
     /// keeps the array of a domain. Values are cast to this.
@@ -56,6 +59,7 @@ pub enum Kind {
 
 #[derive(Debug, Default)]
 pub struct Shape {
+    pub oid: Oid,
     pub columns: Vec<Column>,
     /// The columns of each unique index. It is `None` if some rows escape the index, or it has expressions.
     /// The primary key comes first.
@@ -132,6 +136,28 @@ fn version(server: &Connection, oid: &str) -> String {
     }
 }
 
+/// What a table and its columns are called now, and which of those are generated.
+pub async fn names_in(server: &mut Connection, table: Oid) -> Result<Vec<[String; 1]>> {
+    let sql = format!(
+        "SELECT {table}::regclass::text; SELECT concat(attnum, ' ', attname, ' ', attgenerated) FROM pg_attribute
+         WHERE attrelid = {table} AND attnum > 0 ORDER BY attnum"
+    );
+    server.rows(&sql).await
+}
+
+pub async fn oid_of(server: &mut Connection, table: &Name) -> Result<Option<String>> {
+    let [oid] = server.one(&format!("SELECT to_regclass({})::oid", literal(table))).await?;
+    Ok(Some(oid).filter(|it| !it.is_empty()))
+}
+
+/// `oid` may be empty.
+pub async fn name_of(server: &mut Connection, oid: &str) -> Result<Option<Name>> {
+    let sql = format!(
+        "SELECT n.nspname, c.relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = 0{oid}"
+    );
+    Ok(server.rows(&sql).await?.pop().map(|[schema, name]| Name { schema, name }))
+}
+
 /// Those of all tables.
 pub async fn versions(server: &mut Connection) -> Result<BTreeMap<Name, String>> {
     let sql = format!(
@@ -172,7 +198,13 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
         false => (IS_EXACT, VERSIONS),
     };
     let sql = format!(
-        "SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u'
+        "WITH RECURSIVE naming(oid) AS (
+             SELECT oid FROM pg_type WHERE typname ~ '^reg' AND oid < 10000
+             UNION SELECT holder FROM naming JOIN (
+                 SELECT oid, typelem FROM pg_type UNION ALL SELECT oid, typbasetype FROM pg_type
+                 UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE reltype >= 10000
+             ) parts (holder, part) ON part = naming.oid)
+         SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u' OR c.reltype IN (TABLE naming)
              OR EXISTS (SELECT FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
                  WHERE attrelid = c.oid AND attgenerated = 's' AND NOT ({is_exact})),
              md5(concat_ws(' ', {versions}))
@@ -243,13 +275,12 @@ pub async fn base_types(
 impl Shape {
     /// `None` if there is no such table.
     pub async fn read(server: &mut Connection, table: &Name) -> Result<Option<Self>> {
-        let sql = format!("SELECT coalesce(pg_catalog.to_regclass({})::oid, 0)", literal(table));
-        let [oid] = server.one(&sql).await?;
-        Self::by_oid(server, parse(&oid)?).await
+        let Some(oid) = oid_of(server, table).await? else { return Ok(None) };
+        Ok(Self::by_oid(server, parse(&oid)?).await?.map(|it| it.1))
     }
 
-    pub async fn by_oid(server: &mut Connection, oid: Oid) -> Result<Option<Self>> {
-        Ok(Self::of(server, &format!("= {oid}")).await?.into_values().next())
+    pub async fn by_oid(server: &mut Connection, oid: Oid) -> Result<Option<(Name, Self)>> {
+        Ok(Self::of(server, &format!("= {oid}")).await?.pop_first())
     }
 
     /// Use this for many tables, since a query of Baton's catalogs may take as long for one as for all.
@@ -278,11 +309,13 @@ impl Shape {
                 ("", _) => Kind::Plain,
                 _ => Kind::Generated,
             };
+            let place = parse(&number)?;
             never_null.extend((not_null == "t").then(|| ((table.clone(), number), name.clone())));
             let (ty, alias, operators) = types[&declared].clone();
             let alias = Some(alias).filter(|it| *it != ty);
             shapes.entry(table).or_default().columns.push(Column {
                 name,
+                number: place,
                 ty,
                 alias,
                 operators,
@@ -326,6 +359,7 @@ impl Shape {
             server.rows(&sql).await?
         {
             let mut shape = shapes.remove(&oid).unwrap_or_default();
+            shape.oid = parse(&oid)?;
             (shape.is_partitioned, shape.has_lesser_owner) = (kind == "p", is_lesser == "t");
             shape.owner =
                 Owner { oid: parse(&role)?, name: owner, needs_wrapping: runs_code == "t" };

@@ -120,9 +120,10 @@ async fn job(
     if !catalog::is_empty(target, name).await? {
         stop!("{name} has yet to be copied, and has rows on the target");
     }
+    let pairing = shapes.pairing(name);
     let (schema, name) = (literal(&name.schema), literal(&name.name));
     target
-        .run(&format!("INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name})"))
+        .run(&format!("INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, NULL, NULL, {pairing})"))
         .await?;
     // Baton's rows have no addresses to split a table by.
     if source.is_baton {

@@ -243,7 +243,10 @@ pub async fn finish(
 /// What follows once the target has the cut-over, and may be done again.
 pub async fn tidy(follower: &Follower, progress: &Progress, source: &mut Connection) -> Result<()> {
     let late = match source::slot(source, progress.id).await? {
-        Some(_) => unapplied(follower, progress, source::mark(source).await?).await?,
+        Some(_) => {
+            source::end_reader(source, progress.id).await?;
+            unapplied(follower, progress, source::mark(source).await?).await?
+        }
         None => BTreeSet::new(),
     };
     if late.is_empty() {

@@ -23,7 +23,7 @@ const TABLES: &str = "CREATE SCHEMA baton_follow;
 /// What 0.9.0 has applied may be wrong, so its tables are put in doubt. Privileges can't keep out
 /// `pg_write_all_data`, nor policies a role with `BYPASSRLS`, but a trigger can.
 const ADDITIONS: &str = "ALTER TABLE baton_follow.progress ADD way_back int;
-    ALTER TABLE baton_follow.tables ADD target_version text;
+    ALTER TABLE baton_follow.tables ADD target_oid bigint, ADD columns text, ADD target_version text;
     UPDATE baton_follow.tables SET storage = '';
     CREATE FUNCTION baton_follow.guard() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
     BEGIN

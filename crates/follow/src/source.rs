@@ -187,6 +187,18 @@ pub async fn slot(source: &mut Connection, id: i32) -> Result<Option<String>> {
     Ok(source.rows(&sql).await?.pop().map(|[position]| position))
 }
 
+/// The source may be slow to notice that the slot's last reader has gone. A role that may not end it must wait.
+pub async fn end_reader(source: &mut Connection, id: i32) -> Result<()> {
+    let sql = format!(
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = '{}'",
+        name_of(id)
+    );
+    match source.run(&sql).await {
+        Err(failure) if !failure.has_code(&["42501"]) => Err(failure),
+        _ => Ok(()),
+    }
+}
+
 /// Removes the move's slot and publication, if they are there.
 pub async fn release(follower: &Follower, id: i32) -> Result<()> {
     let (mut source, name) = (follower.source.connect(Purpose::Replication).await?, name_of(id));

@@ -25,7 +25,7 @@ pub struct Described {
     pub key: Option<Vec<usize>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Table {
     pub oid: Oid,
     pub name: Name,
@@ -115,6 +115,20 @@ impl Shapes {
 
     pub fn admit(&mut self, stand_ins: &[(Name, String)]) {
         self.target.iter_mut().for_each(|(name, shape)| shape.admit(name, stand_ins));
+    }
+
+    /// The values of `target_oid` and `columns` in the record, which pair a table and its columns by their names.
+    pub fn pairing(&self, name: &Name) -> String {
+        let Some(target) = self.target.get(name) else { return "NULL, NULL".into() };
+        let pair = |ours: &Column| {
+            let theirs = target.columns.iter().find(|it| it.name == ours.name)?;
+            Some(format!("{}:{}", ours.number, theirs.number))
+        };
+        format!(
+            "{}, '{}'",
+            target.oid,
+            list(self.source[name].columns.iter().filter_map(pair), " ")
+        )
     }
 
     pub fn table(&self, Listed { oid, name, .. }: &Listed) -> Result<Table> {

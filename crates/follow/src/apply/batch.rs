@@ -67,8 +67,8 @@ pub struct Cutter {
     pub full: VecDeque<Batch>,
     /// Until it is over, transactions only go to it.
     pub replay: Option<Replay>,
-    /// The source sends generated columns like any others, so an equal description may mean another table.
-    pub sends_generated: bool,
+    /// The source sends a description again only if something may have changed, even if nothing in it has.
+    pub heeds_repeats: bool,
 }
 
 impl End {
@@ -159,7 +159,7 @@ impl Cutter {
             last_end,
             full,
             replay: None,
-            sends_generated: false,
+            heeds_repeats: false,
         }
     }
 
@@ -305,6 +305,7 @@ impl Cutter {
             Some(name) => Ok(Column {
                 name: it.name,
                 ty: Type { name: name.clone(), modifier: it.modifier },
+                number: 0,
                 alias: None,
                 operators: String::new(),
                 kind: Kind::Plain,
@@ -318,8 +319,11 @@ impl Cutter {
             columns: columns.into_iter().map(column).collect::<Result<_>>()?,
             key: (identity != Identity::Full).then_some(key),
         };
-        if self.sends_generated || self.tables.get(&oid).is_none_or(|known| **known != described) {
+        let is_new = self.tables.get(&oid).is_none_or(|known| **known != described);
+        if is_new {
             self.cut();
+        }
+        if is_new || self.heeds_repeats {
             self.tables.insert(oid, Rc::new(described));
         }
         Ok(())

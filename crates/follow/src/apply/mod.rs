@@ -9,6 +9,7 @@
 //! 5. The source is told only what the progress row has.
 
 mod batch;
+mod matching;
 mod reduce;
 mod replay;
 mod stream;
@@ -287,7 +288,7 @@ impl Applier<'_> {
             }
             ending => ending?,
         }
-        self.tables.forget_truncated(changes);
+        self.tables.note_truncations(target, changes).await?;
         target.run("RELEASE reduced").await.map(drop)
     }
 

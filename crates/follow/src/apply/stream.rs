@@ -73,7 +73,7 @@ impl Stream {
         let confirmed = source::require_no_gap(&mut source, progress, last_copy).await?;
         let mut cutter = Cutter::new(types, copied, position, limit);
         cutter.replay = Replay::new(confirmed, position, progress.last_commit(&mut target).await?);
-        cutter.sends_generated = source::version(&mut source).await? >= 18;
+        cutter.heeds_repeats = !source.is_baton;
         started.map(|()| Self { connection, cutter, rests_until: None })
     }
 

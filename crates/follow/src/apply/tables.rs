@@ -1,31 +1,34 @@
 //! Matches the stream's descriptions with the target's tables, and turns changes into statements.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use baton_pgoutput::Oid;
 use foldhash::{HashMap, HashSet};
 
 use super::batch::Change;
+use super::matching;
 use super::reduce::{Reduction, Write, fingerprint};
-use crate::catalog::{self, FIRST_NAMED_TYPE, Kind, Shape};
 use crate::client::{Connection, Purpose};
-use crate::failure::stop;
 use crate::rights::framed;
-use crate::sql::{Name, list, literal, quote};
+use crate::sql::{Name, list};
 use crate::table::{Action, Described, Form, Statement, Table};
-use crate::{Failure, Follower, Result};
+use crate::{Failure, Follower, Result, catalog};
 
+#[derive(Clone)]
 struct Matched {
     described: Rc<Described>,
-    table: Table,
-    /// Of the target's table, as it was when they were matched.
-    version: String,
+    /// With its version. It is `None` if the changes aren't wanted.
+    table: Option<(Table, String)>,
+    source_names: Vec<[String; 1]>,
 }
 
-/// Keyed by the description's address, which stays its own for as long as it is kept here.
 #[derive(Default)]
-pub struct Tables(HashMap<*const Described, Matched>);
+pub struct Tables {
+    /// Keyed by the description's address, which stays its own for as long as it is kept here.
+    matched: HashMap<*const Described, Matched>,
+    source: Option<Connection>,
+}
 
 /// The target's tables that a batch writes to, with the versions that its statements were made for. The target's
 /// DDL brings no new description, so every batch looks.
@@ -49,48 +52,6 @@ fn descriptions(changes: &[Change]) -> Vec<&Rc<Described>> {
     changes.iter().flat_map(Change::tables).filter(|it| seen.insert(Rc::as_ptr(it))).collect()
 }
 
-/// Adds what the stream leaves out, and the source's catalogs still know: the modifier of a domain, which never
-/// changes, and whether a column is generated.
-async fn completed(
-    source: &mut Connection,
-    described: &Described,
-    target: &Shape,
-) -> Result<Described> {
-    let (mut described, now) =
-        (described.clone(), Shape::by_oid(source, described.oid).await?.unwrap_or_default());
-    let kind_in = |shape: &Shape, name: &str| {
-        shape.columns.iter().find(|it| it.name == name).map(|it| it.kind)
-    };
-    for (column, &oid) in described.columns.iter_mut().zip(described.types.iter().flatten()) {
-        // The sides may be changed in either order, but a value that wasn't computed must not be.
-        if kind_in(target, &column.name) == Some(Kind::Generated) {
-            column.kind = kind_in(&now, &column.name).unwrap_or(Kind::Generated);
-        }
-        if oid < FIRST_NAMED_TYPE {
-            continue;
-        }
-        column.alias = Some(column.ty.clone());
-        if source.run(&format!("SELECT FROM pg_type WHERE oid = {oid}")).await? == 1 {
-            let (ty, alias, _) =
-                catalog::base_types(source, oid.to_string(), column.ty.modifier).await?;
-            if alias == column.ty {
-                (column.ty, column.alias) = (ty, None);
-            }
-        }
-    }
-    for column in now.columns.iter().filter(|it| it.kind == Kind::Generated) {
-        let is_sent = described.columns.iter().any(|it| it.name == column.name);
-        if !is_sent && kind_in(target, &column.name).is_some_and(|it| it != Kind::Generated) {
-            stop!(
-                "{} differs: its column {} is generated only on the source",
-                described.name,
-                quote(&column.name)
-            );
-        }
-    }
-    Ok(described)
-}
-
 /// What a batch writes.
 #[derive(Default)]
 pub struct Footprint {
@@ -107,17 +68,26 @@ pub struct Plan {
     pub footprint: Footprint,
 }
 
+impl Matched {
+    /// Whether the target's table is as it was. If so, it is locked.
+    async fn holds(&self, target: &mut Connection) -> Result<bool> {
+        let Some((Table { name, .. }, version)) = &self.table else { return Ok(true) };
+        Ok(catalog::oid_of(target, name).await?.is_some()
+            && catalog::lock_for_writing(target, "", &[name]).await? == [&**version])
+    }
+}
+
 impl Tables {
     /// Whether the changes can run beside others.
     pub fn are_ordinary(&self, changes: &[Change]) -> bool {
-        changes
-            .iter()
-            .all(|it| it.of_row().is_some() && self.0.contains_key(&Rc::as_ptr(&it.tables()[0])))
+        changes.iter().all(|it| {
+            it.of_row().is_some() && self.matched.contains_key(&Rc::as_ptr(&it.tables()[0]))
+        })
     }
 
     /// Call this if a transaction in which tables were matched may have rolled back.
     pub fn forget(&mut self) {
-        self.0.clear();
+        *self = Self::default();
     }
 
     /// Locks the target's tables, and looks up those that are new to us or have been altered. All earlier
@@ -128,65 +98,63 @@ impl Tables {
         target: &mut Connection,
         changes: &[Change],
     ) -> Result<()> {
-        let mut source = None;
         for described in descriptions(changes) {
-            let Described { oid, name, .. } = &**described;
-            let version = match catalog::lock_for_writing(target, "", &[name]).await {
-                Err(failure) if failure.has_code(&["42P01", "3F000", "42809"]) => {
-                    stop!("the target has no table {name}")
-                }
-                ending => ending?.concat(),
-            };
-            if self.0.get(&Rc::as_ptr(described)).is_some_and(|it| it.version == version) {
+            if let Some(known) = self.matched.get(&Rc::as_ptr(described))
+                && known.holds(target).await?
+            {
                 continue;
             }
-            let Some(mut shape) = Shape::read(target, name).await? else {
-                stop!("the target has no table {name}")
-            };
-            shape.admit(name, &catalog::stand_ins(target).await?);
-            let source = match &mut source {
+            let source = match &mut self.source {
                 Some(kept) => kept,
                 none => none.insert(follower.source.connect(Purpose::Reading).await?),
             };
-            let table = Table::new(&completed(source, described, &shape).await?, Some(&shape))?;
-            if target
-                .run(&format!("SELECT FROM baton_follow.tables WHERE source_oid = {oid}"))
-                .await?
-                == 0
-            {
-                if !catalog::is_empty(target, name).await? {
-                    stop!("{name} is a new table on the source, and has rows on the target");
-                }
-                let (schema, name) = (literal(&name.schema), literal(&name.name));
-                target
-                    .run(&format!(
-                        "INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, 0)"
-                    ))
-                    .await?;
-            }
-            self.0.insert(
-                Rc::as_ptr(described),
-                Matched { described: described.clone(), table, version },
-            );
+            // PostgreSQL describes a table again after any DDL, but also after `ANALYZE`.
+            let source_names = catalog::names_in(source, described.oid).await?;
+            let is_same =
+                |it: &&Matched| it.described == *described && it.source_names == source_names;
+            let table = match self.matched.values().find(is_same) {
+                Some(known) if known.holds(target).await? => known.table.clone(),
+                _ => matching::find(source, target, described).await?,
+            };
+            let matched = Matched { described: described.clone(), table, source_names };
+            self.matched.insert(Rc::as_ptr(described), matched);
         }
         Ok(())
     }
 
-    /// Truncating a table gives it another version.
-    pub fn forget_truncated(&mut self, changes: &[Change]) {
-        for table in changes.iter().filter(|it| it.of_row().is_none()).flat_map(Change::tables) {
-            self.0.remove(&Rc::as_ptr(table));
-        }
+    fn of(&self, described: &Rc<Described>) -> Option<&(Table, String)> {
+        self.matched[&Rc::as_ptr(described)].table.as_ref()
     }
 
-    /// Lets go of the descriptions that nothing else has any more.
+    /// Truncating a table gives it another version. It is locked, so nothing else has.
+    pub async fn note_truncations(
+        &mut self,
+        target: &mut Connection,
+        changes: &[Change],
+    ) -> Result<()> {
+        let truncated = changes.iter().filter(|it| it.of_row().is_none()).flat_map(Change::tables);
+        for (name, before) in BTreeSet::from_iter(
+            truncated.filter_map(|it| self.of(it)).map(|it| (it.0.name.clone(), it.1.clone())),
+        ) {
+            let after = catalog::lock_for_writing(target, "", &[&name]).await?.concat();
+            let versions =
+                self.matched.values_mut().filter_map(|it| Some(&mut it.table.as_mut()?.1));
+            versions.filter(|it| **it == before).for_each(|it| it.clone_from(&after));
+        }
+        Ok(())
+    }
+
+    /// Lets go of the descriptions that nothing else has any more, but for one of each table, which may come again.
     pub fn prune(&mut self) {
-        self.0.retain(|_, it| Rc::strong_count(&it.described) > 1);
+        let mut spared = HashSet::default();
+        self.matched
+            .retain(|_, it| Rc::strong_count(&it.described) > 1 || spared.insert(it.described.oid));
     }
 
     fn add<'a>(&'a self, reduction: &mut Reduction<'a>, change: &'a Change) {
-        let table = &self.0[&Rc::as_ptr(&change.tables()[0])].table;
-        reduction.add(table, change.of_row().expect("it is no truncation"));
+        if let Some((table, _)) = self.of(&change.tables()[0]) {
+            reduction.add(table, change.of_row().expect("it is no truncation"));
+        }
     }
 
     /// The statements for changes that run by themselves.
@@ -199,17 +167,18 @@ impl Tables {
                 continue;
             };
             statements.extend(reduction.take().into_iter().map(of));
+            let tables = Vec::from_iter(tables.iter().filter_map(|it| Some(&self.of(it)?.0)));
             let names = list(tables.iter().map(|it| &it.name), ", ");
             let subject = format!("emptying {names}");
             match form {
+                _ if tables.is_empty() => {}
                 Form::Sets => {
                     let only = list(tables.iter().map(|it| format!("ONLY {}", it.name)), ", ");
                     statements.push(Statement::plain(format!("TRUNCATE {only}"), subject));
                 }
                 // A foreign key may refuse the other, since the stream doesn't name the partitioned table that has it.
                 Form::Singly => statements.extend(tables.iter().map(|it| {
-                    let owner = Some(self.0[&Rc::as_ptr(it)].table.owner.clone())
-                        .filter(|it| !it.needs_wrapping);
+                    let owner = Some(it.owner.clone()).filter(|it| !it.needs_wrapping);
                     Statement {
                         owner,
                         ..Statement::plain(format!("DELETE FROM ONLY {}", it.name), &subject)
@@ -247,9 +216,9 @@ impl Tables {
                 );
             }
         }
-        let version =
-            |it: &Rc<Described>| (it.name.clone(), self.0[&Rc::as_ptr(it)].version.clone());
-        let guard = Guard(descriptions(changes).into_iter().map(version).collect());
+        let matched = descriptions(changes).into_iter().filter_map(|it| self.of(it));
+        let guard =
+            Guard(matched.map(|(table, version)| (table.name.clone(), version.clone())).collect());
         Plan { guard, early: framed(early), late: framed(late), footprint }
     }
 }

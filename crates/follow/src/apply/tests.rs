@@ -23,6 +23,7 @@ fn table(has_whole_rows: bool) -> Table {
     let column = |name: &str| Column {
         name: name.into(),
         ty: built_in("text", -1),
+        number: 0,
         alias: None,
         operators: String::new(),
         kind: Kind::Plain,

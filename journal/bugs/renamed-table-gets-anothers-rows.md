@@ -1,0 +1,16 @@
+# The follower wrote to whatever had the name
+
+**Found by:** a tester of the operator's tools.
+
+**Cases:** `renamed-table-gets-anothers-rows`, `replaced-column-loses-its-values`, `regclass-follows-the-wrong-table`
+
+**How it showed:** A migration put a shadow table, or a backfilled column, in another's place on the source first. The follower went on, and wrote into the one that the target was about to rename or drop. A `regclass` named the old table after such a change, and `--finish` succeeded.
+
+**Cause:** Tables and columns were matched by name alone, and a `regclass` travels as a name.
+
+**Fix:** The record pairs each table's OID with the target's, and each column's number. A name that leads elsewhere stops the follower. If the source has renamed the table again since, the changes go to its counterpart, and if both sides have dropped it, they are passed over. The cut-over always compares a table that holds a `reg` type at any depth.
+The stream has no columns' numbers, so they come from the source's catalogs as they are when the follower gets there. Columns that were swapped and swapped back by then, or one that a Baton source drops and adds again in last place, show only in the cut-over's comparison.
+
+**Test:** `test_a_name_that_has_gone_to_another_on_the_source_stops_it` and the two after it in `tests/clients/test_follow_exactness.py`. `test_changes_that_were_undone_are_noticed` now expects equal rows after a swap of tables or schemas, where it expected the cut-over to find them wrong.
+
+**Cost:** PostgreSQL describes a table again after each `ANALYZE`, and the batch that has that description now runs by itself.
