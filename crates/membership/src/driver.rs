@@ -160,7 +160,7 @@ impl Driver {
                 shared.tell(Event::JoinerProbed { token, works });
             }),
             Effect::HeartbeatsBlocked { node, peer } => tracing::warn!(
-                "node {node} asks to join and answers at {peer}, but no heartbeat arrives from it: \
+                "node {node} asks to join and answers at {peer}, but heartbeats don't pass both ways: \
                  let UDP pass between the nodes' --peer addresses"
             ),
             Effect::TestPaths { peers, storage_too } => spawn(async move {
@@ -190,6 +190,7 @@ impl Driver {
                     EndReason::Left => tracing::info!(life = %life.id(), "left the cluster"),
                     _ => tracing::warn!(life = %life.id(), %reason, "this life has ended"),
                 }
+                storage.note_end_of_life();
                 life.end_for(reason);
             }
             Effect::IdTaken { peer } => tracing::error!(

@@ -94,11 +94,17 @@ impl<'a> Poll<'a> {
     fn admissible(&self, mut seated: Vec<(NodeId, u64)>) -> Vec<Joiner> {
         let voice = |token| self.voices.iter().find(|voice| voice.opinion.token == token);
         let reaches = |from, to| voice(from).is_some_and(|v| v.opinion.reaches.contains(&to));
+        let get_on = |one, other| reaches(one, other) && reaches(other, one);
+        // One that can work with few of the others must not keep them all out.
+        let mut joiners = Vec::from_iter(&self.roster.joiners);
+        joiners.sort_by_cached_key(|joiner| {
+            let others = self.roster.joiners.iter().filter(|it| it.token != joiner.token);
+            others.filter(|it| !get_on(it.token, joiner.token)).count()
+        });
         let mut admit = Vec::new();
-        for joiner in &self.roster.joiners {
-            let fits = |&(node, token): &(NodeId, u64)| {
-                node != joiner.node && reaches(token, joiner.token) && reaches(joiner.token, token)
-            };
+        for joiner in joiners {
+            let fits =
+                |&(node, token): &(NodeId, u64)| node != joiner.node && get_on(token, joiner.token);
             if seated.len() < MAX_MEMBERS
                 && joiner.levels.supports(self.roster.view.level)
                 && voice(joiner.token).is_some_and(|voice| voice.storage_for.is_some())
@@ -108,6 +114,7 @@ impl<'a> Poll<'a> {
                 admit.push(joiner.clone());
             }
         }
+        admit.sort();
         admit
     }
 
@@ -116,11 +123,15 @@ impl<'a> Poll<'a> {
     }
 
     /// Heartbeats alone are not enough. A member that has lost only its connections would outlast
-    /// each of the others in turn, and then serve alone while they can't join it.
+    /// each of the others in turn, and then serve alone while they can't join it. So would one that
+    /// hears them and is not heard. A member that has lost this one evicts it, but a joiner can't.
     fn reached(&self) -> impl Iterator<Item = &Opinion> {
         let own = self.voices[0].opinion.token;
         self.opinions().filter(move |opinion| {
-            !opinion.unreachable.contains(&own) || planted!("heartbeats-alone-make-a-half")
+            let is_joiner = self.roster.joiners.iter().any(|it| it.token == opinion.token);
+            let is_deaf = is_joiner && opinion.token != own && !opinion.has_heard(own);
+            !(is_deaf || opinion.unreachable.contains(&own))
+                || planted!("heartbeats-alone-make-a-half")
         })
     }
 

@@ -59,3 +59,10 @@ pub(crate) struct Opinion {
     /// The members whose eviction the sender consents to.
     pub evict: Vec<LifeId>,
 }
+
+impl Opinion {
+    /// A joiner says so of a member only once it has also tried to connect to it.
+    pub fn has_heard(&self, token: u64) -> bool {
+        self.reaches.contains(&token) || self.unreachable.contains(&token)
+    }
+}

@@ -333,7 +333,8 @@ impl Machine {
     fn watch_unheard_joiners(&mut self, out: &mut Vec<Effect>) {
         let (Roster { view, joiners }, me) = (&self.roster, self.me.node);
         let is_listed = view.members.iter().any(|member| member.node == me);
-        let is_heard = |token| self.detector.heard(self.now).any(|it| it.opinion.token == token);
+        let heard = || self.detector.heard(self.now).map(|it| &it.opinion);
+        let is_heard = |token| heard().any(|it| it.token == token && it.has_heard(self.me.token));
         let unheard = joiners.iter().filter(|it| is_listed && it.node != me && !is_heard(it.token));
         self.unheard.watch(self.now, &Vec::from_iter(unheard), out);
     }

@@ -1,7 +1,7 @@
-//! Joiners that a member can connect to, and can't hear.
+//! Joiners that a member can connect to, and can't exchange heartbeats with.
 //!
 //! Rule 4 counts those who ask to join, so that a member which is cut off from them stops. But if a
-//! joiner answers over TCP, nobody is cut off: its heartbeats are blocked, as by a firewall. It can't be
+//! joiner answers over TCP, nobody is cut off: heartbeats are blocked, as by a firewall. It can't be
 //! admitted, and must not stop a cluster that is otherwise whole.
 
 use std::collections::BTreeMap;

@@ -124,3 +124,63 @@ fn messages_survive_reset_connections() {
         assert!(baton_simhost::times_reached("membership-link-resumed") >= 20);
     });
 }
+
+#[test]
+fn a_majority_serves_again_after_all_have_given_up_though_the_rest_stay_cut_off() {
+    for_seeds(|| async {
+        let size = 3 + random::below(4);
+        let cluster = Cluster::new(size).await;
+        let all = Vec::from_iter(0..size);
+        (1..size).for_each(|node| cluster.cut_between(&all[..node], &[node]));
+        sleep(ms(2000)).await;
+        assert_eq!(cluster.serving(), [0; 0]);
+        let (few, most) = all.split_at(1 + random::below((size - 1) / 2));
+        baton_simhost::heal_network();
+        cluster.cut_between(few, most);
+        sleep(ms(3000)).await;
+        cluster.expect_no_change(ms(3000)).await;
+        assert_eq!(cluster.serving(), most);
+        cluster.repair().await;
+    });
+}
+
+/// The first node, which has outlived the two others.
+async fn sole_survivor() -> Cluster {
+    let cluster = Cluster::new(3).await;
+    for (dead, left) in [(2, &[0, 1][..]), (1, &[0])] {
+        cluster.nodes[dead].kill();
+        cluster.expect_members(left, ms(350)).await;
+    }
+    cluster
+}
+
+#[test]
+fn a_member_that_most_nodes_cannot_hear_makes_way_for_them() {
+    for_seeds(|| async {
+        let cluster = sole_survivor().await;
+        let life = cluster.life(0);
+        for node in [1, 2] {
+            cluster.nodes[0].link_to(cluster.nodes[node]).cut();
+            cluster.start(node);
+        }
+        assert_eq!(baton_host::timeout(ms(1500), life.ended()).await, Ok(&EndReason::Minority));
+        cluster.expect_members(&[1, 2], ms(2000)).await;
+        sleep(ms(1000)).await;
+        cluster.expect_no_change(ms(3000)).await;
+        assert_eq!(cluster.serving(), [1, 2]);
+        cluster.repair().await;
+    });
+}
+
+#[test]
+fn it_stays_if_they_only_miss_its_heartbeats() {
+    for_seeds(|| async {
+        let cluster = sole_survivor().await;
+        for node in [1, 2] {
+            cluster.nodes[0].link_to(cluster.nodes[node]).lose_datagrams(1);
+            cluster.start(node);
+        }
+        cluster.expect_no_change(ms(4000)).await;
+        cluster.repair().await;
+    });
+}

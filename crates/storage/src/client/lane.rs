@@ -316,7 +316,7 @@ impl Driver {
         let mut calls = self.lane.calls.lock();
         if self.purpose == Purpose::Membership {
             let known = self.link.known();
-            sender.send(&<ToServer>::Heartbeat(known.life()));
+            sender.send(&<ToServer>::Heartbeat(known.life));
             sender.send(&<ToServer>::Vouch(known.voucher()));
             sender.send(&<ToServer>::Join(known.joiner.clone()));
         }
@@ -403,7 +403,7 @@ impl Driver {
             baton_host::sleep(interval).await;
             silence.set(silence.get() + interval);
             if sends_heartbeats {
-                sender.send(&<ToServer>::Heartbeat(self.link.known().life()));
+                sender.send(&<ToServer>::Heartbeat(self.link.known().life));
             } else if !self.lane.calls.lock().unanswered.is_empty() {
                 // A machine that lost power resets a connection only when something arrives on it.
                 sender.send(&<ToServer>::Heartbeat(None));

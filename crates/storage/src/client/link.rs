@@ -120,8 +120,10 @@ pub struct Known {
     pub decree: Arc<Decree>,
     pub roster: Roster,
     pub joiner: Option<Joiner>,
-    /// The lives that this process has run, and that may be members. Heartbeats speak for the last.
+    /// The lives that this process has run, and that may be members.
     pub lives: Vec<LifeId>,
+    /// The one that heartbeats speak for. It has not ended.
+    pub life: Option<LifeId>,
 }
 
 impl Known {
@@ -129,10 +131,6 @@ impl Known {
     pub fn identify(&mut self, database: Option<u64>, origin: Option<&Origin>) {
         self.database = database.unwrap_or_default();
         self.first_database = origin.map_or(self.database, |origin| origin.database);
-    }
-
-    pub fn life(&self) -> Option<LifeId> {
-        self.lives.last().copied()
     }
 
     /// Whether a majority of the root has gone on without this block server's folder.

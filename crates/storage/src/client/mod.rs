@@ -189,11 +189,17 @@ impl Storage {
             let known = &mut *self.link.known();
             known.lives.retain(|&earlier| !known.decree.view.fences(earlier));
             known.lives.push(life);
+            known.life = Some(life);
             known.voucher()
         };
         self.tell(&ToServer::Vouch(voucher));
         self.tell(&ToServer::Heartbeat(Some(life)));
         Session::open(&self.link, life)
+    }
+
+    /// Storage then loses the life as it would a dead process's, so those outside the view can evict it.
+    pub fn note_end_of_life(&self) {
+        self.link.known().life = None;
     }
 
     fn tell(&self, message: &ToServer) {
