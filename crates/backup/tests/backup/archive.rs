@@ -361,12 +361,24 @@ fn an_archive_that_is_too_far_from_the_mirrors_is_unhealthy_and_never_pauses_the
     catches(from_afar, "archive-pauses-from-afar", &["logs-paused"]);
 }
 
+/// A run that is complete takes the place of its pieces.
+async fn needs_its_last_piece(stage: &Stage) -> bool {
+    let piece = stage.bucket.names("/pieces/").await.pop().unwrap();
+    let run = piece.rsplit_once('/').unwrap().0.replace("/pieces/", "/changes/");
+    stage.bucket.names(&run).await.is_empty()
+}
+
 async fn damage(_: u64) {
     let stage = Stage::start(1).await;
     until_blocks_are_stored(&stage).await;
     until_healthy(&start(&stage, RARELY).await.1).await;
     sleep(SECOND).await;
     stage.books.close();
+    sleep(2 * SECOND).await;
+    while !needs_its_last_piece(&stage).await {
+        stage.raise_once().await;
+        sleep(2 * SECOND).await;
+    }
     stage.nodes.take().iter().for_each(|node| node.machine.kill());
     sleep(3 * SECOND).await;
     stage.operator.kill();
