@@ -16,4 +16,4 @@ If the copy's root had the original's addresses too, every byte and address is a
 
 **Test.** storage `slices::twins`: a wrong `--storage` and a wrong `--dir`, with one replica and with three. `a_copys_server_that_has_served_at_the_originals_address_only_exits` catches the planted `slices-accuse-a-root-elsewhere`. `rollbacks::a_lone_root_that_was_rolled_back_at_its_address_is_stopped` guards the other side.
 
-**Cost.** A block server's control record has two new fields from level 2 on. A start asks the mirrors once more. A root that is rolled back and moved at once is not stopped. Each server that knows better exits, and the root admits no node without half of them.
+**Cost.** A block server's control record has two new fields from level 2 on. A start asks the mirrors once more. A root that is rolled back and moved at once is stopped only [from level 4 on](older-root-outvotes-its-witness.md).

@@ -10,6 +10,8 @@
 
 **Fix:** A server that finds the root older disputes it before it exits. Each mirror that lacks what the server saw notes that in a file, and stops. `--accept-older` now works with block servers, and lifts the stop for the servers as they then are. It also frees a lone root that 0.9.0 has condemned. The mirrors then skip some lives, so no transaction ID is issued again and the slots are in doubt. The dispute goes only to a program that has level 4, and 0.9.0 passes over the files, so this holds from the restart.
 
+A root that was put back and moved at once is stopped too. Its witness last served a root elsewhere, as a copy's server has. But a copy's server has changed roots since the two histories parted, and the witness has not. So from level 4 a folder keeps the save since which its root has stayed, and the root compares that with its record. A copy whose own server has never started can so be stopped by the original's, if that is given the copy's `--storage`.
+
 One wanted rollback still needs no operator: the server has seen a life that a lost run admitted. Half of all seats trusted that run, and half trust the present one, so some server was put back too.
 
 | Other design | Why not |
@@ -18,8 +20,8 @@ One wanted rollback still needs no operator: the server has seen a life that a l
 | Confirm nothing after a restart of the root until half of the seats have stored that run. | Commits would stop where they now go on. |
 | Stop for every witness. | A stopped database's snapshot would need the operator although the folders prove the intent. |
 
-**Test:** `slices/disputes.rs` in `crates/storage/tests/storage` has the witness come first and late, on one mirror and on three. `rollbacks.rs` has the wanted rollbacks.
+**Test:** `slices/disputes.rs` in `crates/storage/tests/storage` has the witness come first and late, and the root move, on one mirror and on three. `rollbacks.rs` has the wanted rollbacks.
 
-**What no system can know:** Until the witness is back, the root and the other servers are byte for byte those of a database that has only restarted. A root that is put back and moved at once has the folders and addresses of a copy whose `--storage` a server of the original was given, and such a server must not stop a copy's root or the original's. It exits, and says why.
+**What no system can know:** Until the witness is back, the root and the other servers are byte for byte those of a database that has only restarted.
 
 **Cost:** More wanted rollbacks stop the root once, if a server has missed them: those that undo no admission, those after which the root has restarted again, and all below level 4, where a server doesn't store the last life. Each admission costs every block server one save. A server remembers a run only after about 5 s, so a lost run that admitted a node and ended sooner can still pass for wanted.

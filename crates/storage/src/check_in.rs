@@ -64,6 +64,9 @@ pub struct Dispute {
     pub history: History,
     pub progress: Progress,
     pub served_at: Option<String>,
+    /// Whether it last served a root at these addresses, and since which of its saves it has not changed roots.
+    pub has_served_here: bool,
+    pub with_its_root_since: Option<u64>,
     /// How far the root had recorded the folder.
     pub recorded: Progress,
     /// What it has seen of the mirrors, and what it had when it last stored blocks.

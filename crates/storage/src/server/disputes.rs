@@ -87,11 +87,14 @@ impl Service {
         let (map, place) = (decree.map.as_ref()?, self.record.lock().place.clone());
         let (id, seat) = (map.present().find(|&id| map.server(id).folder == folder)?, place.seat?);
         let reached = self.check_ins.records().get(&id).and_then(|record| record.reached);
-        // The folder of a copy of the database is in this map too.
+        let recorded = reached.map(|it| it.progress).unwrap_or_default();
+        // The folder of a copy of the database is in this map too. It has changed roots since the two parted.
+        let has_kept_its_root =
+            dispute.with_its_root_since.is_some_and(|it| it <= recorded.control);
         let is_ours = place.database == Some(dispute.database)
+            && (dispute.has_served_here || has_kept_its_root)
             && dispute.served_at.as_ref().is_none_or(|it| *it == map.server(id).address)
             && reached.is_none_or(|it| dispute.history.contains(&it, dispute.progress));
-        let recorded = reached.map(|it| it.progress).unwrap_or_default();
         let is_older = recorded.furthest(dispute.recorded) != recorded
             || dispute.seen[seat].is_some_and(|it| !self.holds_all_of(&it));
         // Half of all seats trusted a lost run that admitted a node, and half trust this one.

@@ -129,13 +129,15 @@ async fn attempt(
             (candidate.begin_anew(taken, saves, &map).await?, predecessor)
         }
     };
-    let Record { basis, recorded_saves, .. } = folder.record.lock().clone();
-    if let Some(id) = map.with_folder(folder.history.folder())
-        && !kinship::check(&Root::open(&candidate.liaison), id, &folder, &candidate.address).await?
-    {
-        return Ok(None);
+    let found = folder.record.lock().clone();
+    if let Some(id) = map.with_folder(folder.history.folder()) {
+        let checked =
+            kinship::check(&Root::open(&candidate.liaison), id, &folder, &candidate.address).await;
+        if !kinship::or_dispute(checked, &candidate.liaison, &folder).await? {
+            return Ok(None);
+        }
     }
-    candidate.liaison.resume_from(basis, recorded_saves);
+    candidate.liaison.resume_from(found.basis.clone(), found.recorded());
     candidate.liaison.link.known().folder = Some(folder.history.folder());
     let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
     loop {
@@ -166,8 +168,7 @@ async fn attempt(
                     .await?;
             }
             folder.record.lock().served_at = Some(candidate.address);
-            // Whichever root it reaches from now on is the one that it serves.
-            folder.record.lock().root_addresses.clear();
+            kinship::note_root(&root.liaison, &folder);
             return Ok(Some(Admitted { id, incarnation, folder, root }));
         }
 

@@ -126,6 +126,8 @@ impl Folder {
         }
         if record.level >= Level::FOURTH {
             record.last_life = self.liaison.last_life().max(record.last_life);
+        } else {
+            record.with_its_root_since = None;
         }
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;
         self.health.control.store(record.saves, SeqCst);

@@ -3,7 +3,9 @@
 //! A mirror that lacks what a witness saw takes itself for an older copy, and stops. But the folder of
 //! another copy of the database is in this root's map too, and it too has seen what this root lacks. So a
 //! folder that disagrees with the root may accuse it only if it is the very one that the root has
-//! recorded, and last served a root at these very addresses. Any other only refuses to start.
+//! recorded, and last served a root at these very addresses. Any other only refuses to start. But if its root
+//! has kept its addresses since a save that this one has on record, it is this root that has moved, and a
+//! dispute stops it all the same.
 
 use std::time::Duration;
 
@@ -80,11 +82,19 @@ pub async fn or_dispute<T>(
     liaison: &Liaison,
     folder: &Folder,
 ) -> Result<T, ServerError> {
-    if !matches!(outcome, Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot))) {
-        return outcome;
-    }
-    let (link, Record { served_at, root_addresses, last_life, .. }) =
-        (&liaison.link, folder.record.lock().clone());
+    let (link, record) = match &outcome {
+        Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot | NotAdmitted::OtherHistory)) => {
+            (&liaison.link, folder.record.lock().clone())
+        }
+        _ => return outcome,
+    };
+    // A folder that may be of another history has not shown the root its witnesses.
+    let (seen, seen_by_blocks) = match outcome {
+        Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot)) => {
+            (link.witnesses(), liaison.basis().witnesses)
+        }
+        _ => (record.basis.witnesses, record.basis.witnesses),
+    };
     let mirrors = Vec::from_iter(
         (0..link.mirrors()).filter_map(|seat| link.addresses(seat).into_iter().next()),
     );
@@ -93,17 +103,26 @@ pub async fn or_dispute<T>(
         database,
         history: folder.history.clone(),
         progress: folder.health.progress(),
-        served_at,
-        recorded: liaison.ever_recorded(),
-        seen: link.witnesses(),
-        seen_by_blocks: liaison.basis().witnesses,
-        last_life: liaison.last_life().max(last_life),
+        has_served_here: has_served(&record.root_addresses, &mirrors),
+        with_its_root_since: record.with_its_root_since,
+        recorded: liaison.ever_recorded().furthest(record.recorded()),
+        seen,
+        seen_by_blocks,
+        last_life: liaison.last_life().max(record.last_life),
+        served_at: record.served_at,
     };
-    if has_served(&root_addresses, &mirrors) {
-        // One that is away is told when this server next starts.
-        join_all(mirrors.iter().map(|address| link.dispute(address, dispute.clone()))).await;
-    }
+    // One that is away is told when this server next starts.
+    join_all(mirrors.iter().map(|address| link.dispute(address, dispute.clone()))).await;
     outcome
+}
+
+/// For a folder that has been admitted. Whichever root it reaches from now on is the one that it serves.
+pub fn note_root(liaison: &Liaison, folder: &Folder) {
+    let (reached_at, record) = (liaison.root_addresses(), &mut *folder.record.lock());
+    if !has_served(&std::mem::take(&mut record.root_addresses), &reached_at) {
+        record.with_its_root_since = None;
+    }
+    record.with_its_root_since.get_or_insert(record.saves + 1);
 }
 
 fn has_served(last_reached_at: &[String], mirrors: &[String]) -> bool {

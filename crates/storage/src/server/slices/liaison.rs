@@ -84,7 +84,7 @@ impl Liaison {
     }
 
     /// Has new connections show the root what the folder saw of it, so that an older root is found out.
-    pub fn resume_from(&self, basis: Basis, recorded_saves: u64) {
+    pub fn resume_from(&self, basis: Basis, recorded: Progress) {
         if planted!("slices-trust-an-older-root") {
             return;
         }
@@ -92,8 +92,7 @@ impl Liaison {
             mirror.witness = seen;
         }
         let state = &mut *self.state.lock();
-        state.ever_recorded =
-            Progress { control: recorded_saves, journal: 0, blocks: basis.recorded };
+        state.ever_recorded = recorded;
         (state.frontier, state.basis) = (basis.frontier.clone(), basis);
     }
 

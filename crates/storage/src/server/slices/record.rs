@@ -9,7 +9,7 @@ use baton_model::{Level, Levels, LifeId};
 use prost::Message;
 
 use crate::Frontier;
-use crate::history::{History, Witness};
+use crate::history::{History, Progress, Witness};
 use crate::map::{ExtentSize, SLICES, SliceId, SliceSet};
 use crate::server::ServerError;
 use crate::server::blocks::{Basis, Root};
@@ -34,7 +34,9 @@ pub struct Record {
     pub served_at: Option<String>,
     /// Where it then reached the root's mirrors. They too are stored from level 2 on.
     pub root_addresses: Vec<String>,
-    /// The last life that the root had admitted. It is stored from level 4 on.
+    /// The save since which the root has not been found elsewhere, and the last life that it had admitted.
+    /// These two are stored from level 4 on.
+    pub with_its_root_since: Option<u64>,
     pub last_life: LifeId,
     pub block_size: usize,
     pub extent_blocks: u64,
@@ -73,6 +75,7 @@ impl Identity {
             is_enrolled: false,
             served_at: None,
             root_addresses: Vec::new(),
+            with_its_root_since: None,
             last_life: LifeId(0),
             block_size,
             extent_blocks: self.extent_size.0,
@@ -87,6 +90,11 @@ impl Identity {
 }
 
 impl Record {
+    /// How far the root is known to have recorded the folder.
+    pub fn recorded(&self) -> Progress {
+        Progress { control: self.recorded_saves, journal: 0, blocks: self.basis.recorded }
+    }
+
     pub fn seal(&self, run: u32) -> AlignedBuffer {
         let mut payload = vec![BLOCK_SERVER_FORMAT];
         baton_format::encode::<StoredFolder, _>(self, &mut payload);
@@ -141,6 +149,7 @@ message! {
         #[prost(string, optional, tag = 14)] served_at: Option<String>,
         #[prost(string, repeated, tag = 15)] root_addresses: Vec<String>,
         #[prost(uint32, tag = 16)] last_life: u32,
+        #[prost(uint64, optional, tag = 17)] with_its_root_since: Option<u64>,
     }
     StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,

@@ -1,16 +1,17 @@
 //! A root that is put back, while only one block server of three has seen what came after.
 
-use baton_model::Lsn;
+use baton_model::{Level, Lsn};
 use baton_simhost::{DiskImage, Machine};
 
 use super::rollbacks::{images, restart_root_on};
 use super::stage::{Holder, Stage, member, soon, within};
 use super::tell;
-use crate::rig::{Rig, pause};
+use crate::rig::{Rig, Set, install, pause};
 
 /// Starts the root on its older folders, and returns its latest. All block servers are stopped.
 async fn lose_a_run(mirrors: usize) -> (Stage, Vec<DiskImage>) {
     let stage = if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
+    install(&stage.storage, |view| view.level = Level::FOURTH).await;
     stage.write(1..2).await;
     pause(6000).await;
     stage.holders[..2].iter().for_each(Holder::stop);
@@ -84,6 +85,29 @@ fn one_that_comes_late_stops_it_until_the_operator_accepts_the_loss() {
             let is_refused =
                 || stage.roots[0].stopped_by().is_some_and(|it| it.contains("leave out"));
             soon("the option is refused", is_refused).await;
+        });
+    }
+}
+
+#[test]
+fn a_root_that_is_put_back_and_moved_at_once_is_stopped_too() {
+    for mirrors in [1, 3] {
+        tell(&[], move || async move {
+            let (mut stage, _) = lose_a_run(mirrors).await;
+            stage.roots.iter().for_each(|root| root.machine.kill());
+            let older = images(&stage);
+            stage.roots = match mirrors {
+                1 => vec![Rig::new("moved")],
+                _ => Set::of(["x", "y", "z"].map(Rig::new)).0.into(),
+            };
+            stage.roots.iter().zip(older).for_each(|(root, image)| root.restart_on(image));
+            for holder in &mut stage.holders {
+                holder.root = Vec::from_iter(stage.roots.iter().map(Rig::address)).join(",");
+            }
+            stage.holders[..2].iter().for_each(Holder::restart);
+            assert_admits(&stage).await.kill();
+            stage.holders[2].restart();
+            until_the_root_stops(&stage).await;
         });
     }
 }

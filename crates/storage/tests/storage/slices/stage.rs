@@ -142,7 +142,7 @@ impl Stage {
     }
 
     pub async fn raise_level(&self) {
-        install(&self.storage, |view| view.level = Level::THIRD).await;
+        install(&self.storage, |view| view.level = Level::FOURTH).await;
     }
 
     pub fn map(&self) -> Arc<Map> {
