@@ -18,7 +18,7 @@ A unique index that was both wrong and set aside could then let in a duplicate o
 `upgrade::a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in` shows it. An index that release 0.3.0 set aside looks like one of a failed
 `CREATE INDEX CONCURRENTLY`, and stays as it is.
 
-**Still open:** A table whose definition becomes readable again is unchecked until a node next starts a life.
+**Later:** A table whose definition becomes readable again is checked at its first use, which cli `leftovers::a_table_whose_definition_was_unreadable_at_the_start_is_checked_before_it_is_used` shows. The checks of a level [had a gap of their own](unvetted-index-misses-rows.md).
 
 **Test:** cli `upgrade::a_damaged_definition_keeps_no_other_table_from_being_mended_and_served` and `a_value_that_an_earlier_release_freed_does_not_stop_the_upgrade`.
 

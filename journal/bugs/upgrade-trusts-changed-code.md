@@ -18,7 +18,9 @@
 
 **Its fix, in 0.9:** Changed code [says when its result differs](../changed-results.md) from the last release's. A new node refuses to commit such a transaction if it has written to an affected unique index or built one, so all keys stay the earlier release's until the check. A node of 0.8 doesn't read a doubted index, so it misses nothing. This release doesn't run beside 0.7.0. The tests are in sql `revised_keys`.
 
-An index that an old node builds is still read for about a second, since nothing can make that node hide it.
+An index that an old node builds was still [read for about a second](unvetted-index-misses-rows.md).
+
+An old node can also store two values that only the new release takes for one. No program can prevent that: the pair is right by the only rules that the old node has, and may have been stored before the new release existed. The check finds it, and destroys neither row.
 
 Hiding an index from 0.7.0 by a `complete_since` that no snapshot reaches was tried, and it answered its look-ups with `40001`. Three other designs were read against 0.7.0's code, but not built:
 

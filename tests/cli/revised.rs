@@ -3,7 +3,7 @@
 use postgres::Client;
 
 use crate::harness::{Cluster, baton, eventually};
-use crate::upgrade::{answer, open_unchecked, restore};
+use crate::upgrade::{answer, open_unchecked, overwrite, restore};
 
 const MONTH: &str = r#"{"30 days"}"#;
 
@@ -47,4 +47,14 @@ fn checks_that_rows_now_fail_are_not_valid_even_if_release_0_9_passed_over_them(
         let again = "ALTER TABLE tariff DROP CONSTRAINT long; INSERT INTO tariff TABLE tariff";
         assert_eq!(answer(&mut client, again), "ERROR:  23505\n", "{backup}");
     }
+}
+
+#[test]
+fn a_damaged_definition_keeps_unchecked_indexes_from_being_read() {
+    let cluster = restore("revised", "crowded");
+    overwrite(&cluster, b"column_of_60_", b"damaged______");
+    let (_cluster, mut client) = open_unchecked(cluster);
+    assert_eq!(answer(&mut client, "TABLE pad60"), "ERROR:  XX001\n");
+    let lookup = "SELECT count(*) FROM tariff WHERE span(length) = span('1.5-2 hours')";
+    assert_eq!(answer(&mut client, lookup), "1\n");
 }

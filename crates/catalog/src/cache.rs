@@ -31,6 +31,7 @@ pub struct Catalog {
     pub(crate) has_unchecked: AtomicBool,
     pub(crate) met_unchecked: AtomicBool,
     pub(crate) tables_due: AtomicUsize,
+    pub(crate) vetting: RwLock<crate::vetting::Vetting>,
 }
 
 /// Differs whenever a transaction would list other relations or routines than before.
@@ -97,6 +98,7 @@ impl Catalog {
             has_unchecked,
             met_unchecked,
             tables_due: 0.into(),
+            vetting: Default::default(),
         })
     }
 

@@ -34,6 +34,7 @@ mod store;
 mod table;
 mod temporary;
 mod types;
+mod vetting;
 mod watch;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint, denied};

@@ -95,6 +95,8 @@ pub(crate) struct Recording {
     snapshot: Option<Timestamp>,
     /// The same, if an index, a rule or a detach was kept from the plan for being newer.
     only_for: Option<Timestamp>,
+    /// The edition of the [vetting](crate::vetting), if an index was kept from the plan for want of that.
+    pub vetting: Option<u64>,
 }
 
 impl Access {
@@ -106,6 +108,7 @@ impl Access {
             if index.may_be_stale()
                 || index.computed_by == crate::Semantics::MIXED
                     && index.expressions().next().is_some()
+                || self.awaits_vetting(table, index)
                 || index.complete_since.is_some_and(|since| !self.may_rely_on(since))
             {
                 Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;
@@ -212,6 +215,7 @@ impl Access {
             since,
             snapshot,
             only_for,
+            vetting: None,
         }));
     }
 
@@ -254,6 +258,7 @@ impl Access {
             || !plan.suit(snapshot)
             || plan.viewpoint != *self.viewpoint.borrow()
             || plan.actor != self.actor()
+            || plan.recording.vetting.is_some_and(|it| it != self.catalog().vetting.read().edition)
         {
             return Ok(false);
         }

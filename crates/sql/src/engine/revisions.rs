@@ -46,7 +46,9 @@ impl Service {
     }
 
     fn learn_checked(&self, level: Level) {
-        self.code_checks.level.fetch_max(level.0, Relaxed);
+        if self.code_checks.level.fetch_max(level.0, Relaxed) < level.0 {
+            self.catalogs().iter().for_each(|catalog| catalog.set_unlisted(false));
+        }
     }
 
     pub(crate) fn pending(&self) -> Revisions {
@@ -148,7 +150,15 @@ impl Service {
             let list = async |env: &Rc<Environment>| {
                 code::suspects(env, revisions, listing).await.map(|all| suspects = all)
             };
-            outcome = self.transact_in(engine, database.clone(), list).await.and(outcome);
+            let listed = self.transact_in(engine, database.clone(), list).await;
+            // Only its check vouches for an index that a due revision has not got to doubt.
+            let is_unlisted = listed.is_err()
+                && revisions.iter().any(|it| it.level > self.checked_level())
+                || database.catalog.is_unlisted() && !self.due().is_empty();
+            if is_unlisted != database.catalog.is_unlisted() {
+                database.catalog.set_unlisted(is_unlisted);
+            }
+            outcome = listed.and(outcome);
             for suspect in suspects {
                 let done = self
                     .transact_in(engine, database.clone(), async |env| work(env, suspect).await);

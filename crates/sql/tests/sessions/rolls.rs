@@ -1,6 +1,7 @@
 //! What an earlier release stored by other rules, amid a roll and once the level is raised.
 
 mod revised_branches;
+mod unvetted_indexes;
 mod way_back;
 
 use std::time::Duration;

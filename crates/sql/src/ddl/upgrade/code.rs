@@ -2,6 +2,7 @@
 //!
 //! 1. Until the view has the revision's level, no node of either release reads such an index. A node sees
 //!    to that before it serves, when it commits DDL, and soon after another node has: see [`doubt`].
+//!    Meanwhile it reads no index whose definition it has yet to look at.
 //! 2. A unique one goes on taking keys unless it disagrees with its rows, since its table needs it.
 //!    Its keys stay the earlier release's, because [`commits`](super::commits) refuses any other.
 //! 3. Once no earlier node can write, each is [checked](check), and rebuilt if need be. So is any other index
@@ -81,6 +82,8 @@ pub(crate) async fn suspects(
                 || code.reach(env, owner, index.expressions()).await?.may_have_changed
             {
                 found.push((table.oid, Part::Index(index.oid)));
+            } else if listing == Listing::Undoubted {
+                env.access.catalog().clear_index(index.oid);
             }
         }
         let generated =

@@ -22,6 +22,17 @@ async fn require_no_revised_key(env: &Env) -> Result<()> {
     let is_pending = revised > service.life.view().level;
     let committed = service.begin_in(env.access.catalog());
     committed.refresh().await?;
+    // An earlier node reads an index that it has built until this release has hidden it.
+    for (oid, part) in code::suspects(env, service.pending(), Listing::Undoubted).await? {
+        if let (Part::Index(_), Some(Relation::Table(table))) =
+            (part, env.access.peek_at(oid).await?)
+            && env.transaction().has_written(table.tree)
+        {
+            let message =
+                format!("the upgrade has yet to look at a new index of \"{}\"", table.name);
+            return Err(SqlError::conflict(message).with_hint("Try again in a moment."));
+        }
+    }
     let revisions = revisions::between(service.checked_level(), revised);
     for (oid, part) in code::suspects(env, revisions, Listing::Unique).await? {
         let (Part::Index(index) | Part::GeneratedKey(index)) = part else { continue };

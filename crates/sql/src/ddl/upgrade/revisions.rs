@@ -138,6 +138,12 @@ fn may_read_interval(text: &str, types: &[Declared]) -> bool {
 mod tests {
     use super::*;
 
+    /// Amid a roll, only the listing for a pending revision clears indexes for use.
+    #[test]
+    fn the_newest_level_has_a_revision() {
+        assert_eq!(ALL.last().map(|it| it.level), Some(baton_model::Levels::SUPPORTED.newest));
+    }
+
     #[test]
     fn only_odd_intervals_are_suspected() {
         assert!([":30", "day1", "-:30", "1.5-2 hours", "2- 6"].into_iter().all(is_odd_interval));
