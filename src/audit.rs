@@ -1,23 +1,28 @@
 //! Writes a node's audit log, as one JSON object a line.
 //!
-//! A thread of its own writes, so a slow disk holds up no payment. Entries that find no room, or that can't
-//! be written, are counted, and the next line that is written says how many were lost.
+//! A thread of its own writes. If it falls behind, the sessions that add entries wait, unless the disk has
+//! stalled. Entries that then find no room, or that can't be written, are counted, and the next line that is
+//! written says how many were lost.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use baton_node::{AuditEntry, AuditLog};
+use baton_node::{AuditEntry, AuditLog, AuditSink};
 use serde_json::{Value, json};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 
 /// How much may wait for the disk.
-const MOST_BYTES: usize = 16 << 20;
+const MOST_BYTES: usize = 64 << 20;
+/// From so much on, sessions wait.
+const BEHIND_BYTES: usize = 2 << 20;
+/// They wait for no write that has taken longer.
+const STALL: Duration = Duration::from_secs(2);
 /// Between two writes, so that a busy node makes few of them.
 const PAUSE: Duration = Duration::from_millis(10);
 /// How long a node that stops waits for its last entries.
@@ -37,7 +42,7 @@ struct Queue {
 struct State {
     lines: Vec<u8>,
     lost: usize,
-    is_writing: bool,
+    writing_since: Option<Instant>,
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -49,19 +54,30 @@ impl AuditFile {
         let file = open(&path).with_context(|| format!("cannot write {}", path.display()))?;
         let queue = Arc::new(Queue { node, ..Queue::default() });
         let own = queue.clone();
-        std::thread::Builder::new().name("audit".into()).spawn(move || own.write(&path, file))?;
+        std::thread::Builder::new().name("audit".into()).spawn(move || own.drain(&path, file))?;
         Ok(Self(queue))
     }
 
     pub fn log(&self) -> AuditLog {
-        let queue = self.0.clone();
-        AuditLog(Arc::new(move |entry: &AuditEntry<'_>| queue.add(&queue.line(json!(entry)))))
+        AuditLog(self.0.clone())
+    }
+}
+
+impl AuditSink for Queue {
+    fn write(&self, entry: &AuditEntry<'_>) {
+        self.add(&self.line(json!(entry)));
+    }
+
+    fn is_behind(&self) -> bool {
+        let state = self.lock();
+        state.lines.len() > BEHIND_BYTES
+            && state.writing_since.is_none_or(|it| it.elapsed() < STALL)
     }
 }
 
 impl Drop for AuditFile {
     fn drop(&mut self) {
-        let is_busy = |state: &mut State| state.is_writing || !state.lines.is_empty();
+        let is_busy = |state: &mut State| state.writing_since.is_some() || !state.lines.is_empty();
         drop(self.0.changed.wait_timeout_while(self.0.lock(), PATIENCE, is_busy));
     }
 }
@@ -90,14 +106,14 @@ impl Queue {
         state.lines.extend(line);
     }
 
-    fn write(&self, path: &Path, mut file: File) {
+    fn drain(&self, path: &Path, mut file: File) {
         let mut has_failed = false;
         loop {
             let waited =
                 self.changed.wait_while(self.lock(), |it| it.lines.is_empty() && it.lost == 0);
             let mut state = waited.expect("nothing panics under it");
-            let State { mut lines, lost, .. } =
-                std::mem::replace(&mut *state, State { is_writing: true, ..State::default() });
+            let State { mut lines, lost, .. } = std::mem::take(&mut *state);
+            state.writing_since = Some(Instant::now());
             drop(state);
             let count = lines.iter().filter(|byte| **byte == b'\n').count();
             if lost > 0 {
@@ -112,7 +128,7 @@ impl Queue {
             has_failed = written.is_err();
             let mut state = self.lock();
             state.lost += if has_failed { lost + count } else { 0 };
-            state.is_writing = false;
+            state.writing_since = None;
             drop(state);
             self.changed.notify_all();
             std::thread::sleep(PAUSE);
@@ -144,13 +160,24 @@ mod tests {
     }
 
     #[test]
+    fn sessions_wait_for_a_disk_that_is_behind_but_not_for_one_that_has_stalled() {
+        let queue = Queue::default();
+        queue.add(&vec![b' '; BEHIND_BYTES]);
+        assert!(!queue.is_behind());
+        queue.add(b"\n");
+        assert!(queue.is_behind());
+        queue.lock().writing_since = Some(Instant::now() - STALL);
+        assert!(!queue.is_behind());
+    }
+
+    #[test]
     fn it_follows_a_rotation_and_counts_what_it_could_not_write() {
         let top = tempfile::tempdir().unwrap();
         let [folder, moved] = ["logs", "moved"].map(|name| top.path().join(name));
         std::fs::create_dir(&folder).unwrap();
         let audit = AuditFile::open(folder.join("audit"), 7).unwrap();
         let write = |user| {
-            audit.log().0(&AuditEntry { event: "login", user: Some(user), ..Default::default() });
+            audit.0.write(&AuditEntry { event: "login", user: Some(user), ..Default::default() });
             drop(AuditFile(audit.0.clone()));
         };
         write("line\nbreak");

@@ -14,7 +14,7 @@ mod node;
 mod operator;
 mod ports;
 
-pub use baton_sql::{AuditEntry, AuditLog, SLOW_STATEMENT_MS};
+pub use baton_sql::{AuditEntry, AuditLog, AuditSink, SLOW_STATEMENT_MS};
 pub use check::{Findings, Progress};
 pub use cluster::describe_spread;
 pub use http::page_key;

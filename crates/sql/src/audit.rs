@@ -5,23 +5,51 @@
 //! A guest adds only the tables that routines use there, under the session's process ID.
 //! A statement is entered before it runs, so nothing that its client does later can keep it out. It is
 //! entered as its [`Outline`], which has no constants.
+//!
+//! Any role can cause entries, so none may push out another's. A session whose entry has found the log
+//! behind waits before it goes on.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_catalog::Relation;
-use baton_syntax::{Command, CopySource, Outline, Statement};
-use baton_values::{Oid, SqlError, SqlState};
+use baton_syntax::{Command, CopySource, Outline, Statement, abridged};
+use baton_values::{Oid, Result, SqlError, SqlState};
+use futures::future::LocalBoxFuture;
 use serde::Serialize;
 
 use crate::Engine;
 use crate::environment::Environment;
 use crate::runner::{Plan, Prepared, digest};
 
-/// Takes each entry. It must not wait.
+const LOOK_PERIOD: Duration = Duration::from_millis(2);
+
 #[derive(Clone)]
-pub struct AuditLog(pub Arc<dyn Fn(&AuditEntry<'_>) + Send + Sync>);
+pub struct AuditLog(pub Arc<dyn AuditSink>);
+
+pub trait AuditSink: Send + Sync {
+    /// It must not wait.
+    fn write(&self, entry: &AuditEntry<'_>);
+
+    /// Whether entries come faster than it writes them, so that waiting will make room.
+    fn is_behind(&self) -> bool {
+        false
+    }
+}
+
+impl<F: Fn(&AuditEntry<'_>) + Send + Sync> AuditSink for F {
+    fn write(&self, entry: &AuditEntry<'_>) {
+        self(entry);
+    }
+}
+
+/// For a field that may quote a client's text of any length.
+fn bounded(text: &str) -> Cow<'_, str> {
+    abridged(text, 1024, 256)
+}
 
 impl std::fmt::Debug for AuditLog {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -84,7 +112,7 @@ impl Audited {
     fn needed_for(statement: &Statement, plan: Option<&Plan>) -> Self {
         let may_change = match statement {
             Statement::Ddl(_) => return Self::Definitions,
-            Statement::Query(_) => plan.is_none_or(|it| it.prepared.may_write()),
+            Statement::Query(_) => plan.is_none_or(|it| it.prepared.has_effects()),
             Statement::Copy(copy) => {
                 copy.from_client || matches!(copy.source, CopySource::Query(_))
             }
@@ -107,6 +135,11 @@ pub(crate) struct Auditing {
     /// It is `None` in a guest, and in the node's own work.
     least: Cell<Option<Audited>>,
     via: Cell<Option<SocketAddr>>,
+    /// The client's statement is no query, so its entry names no relations.
+    may_wrap_query: Cell<bool>,
+    /// The outline of the statement whose denial is about to be reported.
+    denied: Cell<Option<Arc<str>>>,
+    must_wait: Cell<bool>,
 }
 
 impl Engine {
@@ -118,18 +151,18 @@ impl Engine {
     pub fn audit_refusal(&self, attempt: &Attempt, error: &SqlError) {
         // The client only goes on to another node.
         let log = self.audit_log.get().filter(|_| error.state != SqlState::CANNOT_CONNECT_NOW);
-        let Some(AuditLog(write)) = log else { return };
+        let Some(AuditLog(sink)) = log else { return };
         // Any other message may quote a setting's value.
         let is_plain = ["28", "3D", "53"].contains(&&error.state.code()[..2]);
-        write(&AuditEntry {
+        sink.write(&AuditEntry {
             event: "refused",
-            user: attempt.user.as_deref(),
-            database: attempt.database.as_deref(),
+            user: attempt.user.as_deref().map(bounded).as_deref(),
+            database: attempt.database.as_deref().map(bounded).as_deref(),
             client: attempt.client,
             via: attempt.via,
             method: attempt.method,
             code: Some(error.state.code()),
-            reason: is_plain.then_some(&error.message),
+            reason: is_plain.then_some(&bounded(&error.message)),
             ..AuditEntry::default()
         });
     }
@@ -191,7 +224,11 @@ impl Environment {
         is_forwarded: bool,
     ) {
         let audited = self.audited();
-        if audited != Audited::Nothing && audited >= Audited::needed_for(statement, plan) {
+        if audited == Audited::Nothing {
+            return;
+        }
+        self.local.auditing.may_wrap_query.set(!matches!(statement, Statement::Query(_)));
+        if audited >= Audited::needed_for(statement, plan) {
             self.enter_statement("statement", statement, outline, plan, is_forwarded);
         }
     }
@@ -235,9 +272,11 @@ impl Environment {
     }
 
     /// Call this before any query runs. The text of a `DO` is a constant, and so would show nothing.
+    /// That of a `DECLARE` or its like may be cut.
     #[inline]
     pub fn audit_if_nested(&self, plan: &Plan) {
-        if self.frames.are_any_open() && self.audited_within() >= Audited::Changes {
+        let is_nested = self.frames.are_any_open() || self.local.auditing.may_wrap_query.get();
+        if is_nested && self.audited_within() >= Audited::Changes {
             self.enter_nested(plan);
         }
     }
@@ -266,23 +305,61 @@ impl Environment {
         }
     }
 
+    /// Call this when a client's statement has failed. Others see only the start of its whole query string.
+    pub fn note_failed_statement(&self, outline: &Outline, error: &SqlError) {
+        let is_denied = error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+        self.local.auditing.denied.set(is_denied.then(|| outline.text.clone()));
+    }
+
     /// Call this with each error that ends a client's statement.
     pub fn audit_failure(&self, error: &SqlError) {
-        if error.state != SqlState::INSUFFICIENT_PRIVILEGE
-            || self.local.engine.audit_log.get().is_none()
-        {
-            return;
+        let noted = self.local.auditing.denied.take();
+        if self.is_audited_denial(error) {
+            let shown = || self.local.handle.activity.lock().query.clone();
+            let outline = noted.or_else(|| Some(Outline::of(&shown()?).ok()?.text));
+            self.enter_denial("denied", outline.as_deref(), error);
         }
-        let shown = self.local.handle.activity.lock().query.clone();
-        let outline = shown.and_then(|text| Outline::of(&text).ok());
+    }
+
+    /// Call this with each error that a routine catches.
+    pub fn audit_caught(&self, error: &SqlError) {
+        if self.is_audited_denial(error) {
+            self.enter_denial("nested denial", None, error);
+        }
+    }
+
+    fn is_audited_denial(&self, error: &SqlError) -> bool {
+        error.state == SqlState::INSUFFICIENT_PRIVILEGE
+            && self.local.engine.audit_log.get().is_some()
+    }
+
+    fn enter_denial(&self, event: &'static str, statement: Option<&str>, error: &SqlError) {
         self.audit(AuditEntry {
-            event: "denied",
-            statement: outline.as_ref().map(|it| &*it.text),
+            event,
+            statement,
             code: Some(error.state.code()),
             // A routine may put any data in its own message.
-            reason: (!error.is_raised()).then_some(&error.message),
+            reason: (!error.is_raised()).then_some(&bounded(&error.message)),
             ..AuditEntry::default()
         });
+    }
+
+    /// Whether the session must [await the log](Self::await_audit_log) before it does more.
+    #[inline]
+    pub fn has_outrun_audit_log(&self) -> bool {
+        self.local.auditing.must_wait.get()
+    }
+
+    #[cold]
+    pub fn await_audit_log(&self) -> LocalBoxFuture<'_, Result<()>> {
+        Box::pin(async {
+            while self.local.engine.audit_log.get().is_some_and(|log| log.0.is_behind()) {
+                baton_host::sleep(LOOK_PERIOD).await;
+                self.pace().await?;
+            }
+            self.local.auditing.must_wait.set(false);
+            Ok(())
+        })
     }
 
     /// Adds who the session is.
@@ -307,7 +384,10 @@ impl Environment {
             ..entry
         };
         match self.local.engine.audit_log.get() {
-            Some(AuditLog(write)) => write(&entry),
+            Some(AuditLog(sink)) => {
+                sink.write(&entry);
+                self.local.auditing.must_wait.set(sink.is_behind());
+            }
             None => {
                 let AuditEntry { event, database, statement, relations, .. } = entry;
                 let client = client.map(tracing::field::display);

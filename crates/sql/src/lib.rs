@@ -24,7 +24,7 @@ mod session;
 mod settings;
 mod system;
 
-pub use audit::{Attempt, AuditEntry, AuditLog};
+pub use audit::{Attempt, AuditEntry, AuditLog, AuditSink};
 pub use baton_catalog::{ScramVerifier, Tally};
 pub use baton_spill::Config as SpillConfig;
 pub use baton_values::SqlError;

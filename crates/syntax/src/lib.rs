@@ -23,7 +23,7 @@ use baton_values::Result;
 
 pub use limits::too_deep;
 pub use name::{Name, read_name, read_name_list};
-pub use outline::Outline;
+pub use outline::{Outline, abridged};
 use parser::Parser;
 pub use shown::in_usual_form;
 pub use statement::*;

@@ -156,6 +156,9 @@ impl Host for Frame {
         if paces > MOST_SMALL_PACES {
             check_room(1 << 20)?;
         }
+        if env.has_outrun_audit_log() {
+            env.await_audit_log().await?;
+        }
         env.pace().await
     }
 
@@ -191,6 +194,9 @@ impl Host for Frame {
             .borrow_mut()
             .iter_mut()
             .for_each(|it| it.note(plan, &parameters));
+        if self.runner.env.has_outrun_audit_log() {
+            self.runner.env.await_audit_log().await?;
+        }
         let execution = plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await;
         execution.inspect(Execution::run_in_routine)
     }
@@ -292,6 +298,7 @@ impl Host for Frame {
             return Ok(false);
         }
         env.connection.check().and_then(|()| env.transaction().check_running()).or_sql()?;
+        env.audit_caught(error);
         Ok(true)
     }
 

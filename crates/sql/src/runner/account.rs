@@ -33,10 +33,9 @@ impl<'o> Stint<'o> {
 
     /// As in PostgreSQL, a statement that fails is not counted. It is logged if it was slow.
     pub fn end_with(&self, env: &Environment, rows: Result<u64, &Stop>) {
-        let (engine, took, Outline { id, text }) =
-            (&env.local.engine, self.started.elapsed(), self.outline);
-        let kind =
-            StatementKind { role: env.access.role(), database: env.access.database(), id: *id };
+        let (engine, took) = (&env.local.engine, self.started.elapsed());
+        let (id, text) = (self.outline.id, &*self.outline.brief());
+        let kind = StatementKind { role: env.access.role(), database: env.access.database(), id };
         if let Ok(rows) = rows {
             engine.statements.count(kind, text, Cost::new(self.is_first, rows, took));
         }
@@ -49,7 +48,8 @@ impl<'o> Stint<'o> {
 
 /// One that a routine runs has no outline.
 pub(super) fn log_definition(env: &Environment, tag: &str, outline: Option<&Outline>) {
-    let statement = outline.map_or(tag, |it| &it.text);
+    let brief = outline.map(Outline::brief);
+    let statement = brief.as_deref().map_or(tag, |it| it);
     tracing::info!(role = role_name(env), pid = env.local.handle.key.pid, statement, "ran DDL");
 }
 

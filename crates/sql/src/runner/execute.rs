@@ -10,7 +10,7 @@ use baton_values::{Result, Text, Type, Value, sql_error};
 use futures::FutureExt;
 
 use super::account::{Stint, log_definition};
-use super::{Caller, Commit, Outcome, Plan, Prepared, Progress, Runner};
+use super::{Caller, Commit, Outcome, Plan, Prepared, Progress, Runner, Stop};
 use crate::environment::Environment;
 use crate::{TransactionStatus, ddl};
 
@@ -106,6 +106,9 @@ impl Runner {
     /// Starts something that reads the database, if only its catalog.
     pub async fn start_statement(&self, caller: &mut impl Caller) -> Outcome {
         self.block.enter()?;
+        if self.env.has_outrun_audit_log() {
+            self.env.await_audit_log().await?;
+        }
         caller.expect_data();
         self.env.start_statement().await?;
         Ok(self.env.connection.check().or_sql()?)
@@ -138,12 +141,18 @@ impl Runner {
         statement: &Statement,
         call: Call<'_>,
     ) -> Outcome<Ran> {
-        let stint = call.outline.map(|outline| Stint::first(outline, caller));
+        if self.env.has_outrun_audit_log() {
+            self.env.await_audit_log().await?;
+        }
+        let (outline, stint) = (call.outline, call.outline.map(|it| Stint::first(it, caller)));
         if let Some(outline) = call.outline.filter(|_| !matches!(statement, Statement::Query(_))) {
             self.env.audit_statement(statement, outline, None, false);
         }
         let ran = self.dispatch(caller, statement, call).await;
         stint.into_iter().for_each(|stint| stint.end(&self.env, &ran));
+        if let (Err(Stop::Error(error)), Some(outline)) = (&ran, outline) {
+            self.env.note_failed_statement(outline, error);
+        }
         ran
     }
 

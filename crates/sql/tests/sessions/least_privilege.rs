@@ -1,5 +1,6 @@
 //! Rights that are passed on or held in part, where a script can't compare them: across sessions, nodes and levels.
 
+mod audit_log;
 mod open_grants;
 
 use futures::future::join;
@@ -102,11 +103,13 @@ fn a_guest_enters_the_tables_that_a_forwarded_routine_writes() {
         let entries = std::sync::Arc::new(std::sync::Mutex::new(Vec::new()));
         for node in nodes {
             let entries = entries.clone();
-            node.engine.audit_to(baton_sql::AuditLog(std::sync::Arc::new(move |entry| {
-                if entry.event == "nested write" && entry.user == Some("guest") {
-                    entries.lock().unwrap().push((entry.pid.unwrap(), entry.relations.clone()));
-                }
-            })));
+            node.engine.audit_to(baton_sql::AuditLog(std::sync::Arc::new(
+                move |entry: &baton_sql::AuditEntry<'_>| {
+                    if entry.event == "nested write" && entry.user == Some("guest") {
+                        entries.lock().unwrap().push((entry.pid.unwrap(), entry.relations.clone()));
+                    }
+                },
+            )));
         }
         admin.run(ACCOUNTS).await;
         admin
