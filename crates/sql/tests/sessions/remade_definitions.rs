@@ -206,6 +206,39 @@ fn a_new_field_takes_no_alias_of_an_ordinality() {
     with_session(async move |session| check(session, setup, &[("TABLE v", "1, SELECT 1")]).await);
 }
 
+#[test]
+fn a_cast_in_the_form_of_a_call_stays_one_when_its_type_takes_a_functions_name() {
+    with_session(async |session| {
+        for (name, function) in
+            [("cents", "CREATE FUNCTION cents(int) RETURNS int RETURN $1 * 100"), ("abs", "")]
+        {
+            let setup = format!(
+                "CREATE DOMAIN money_t AS int; CREATE TABLE t (n int CHECK (money_t(n) = n));
+                INSERT INTO t VALUES (-250); CREATE VIEW v AS SELECT money_t(n) FROM t;
+                ALTER DOMAIN money_t RENAME TO {name}; {function}"
+            );
+            let answers = [
+                ("SELECT money_t FROM v", "-250, SELECT 1"),
+                ("INSERT INTO t VALUES (-1)", "INSERT 0 1"),
+            ];
+            check(session, &setup, &answers).await;
+        }
+    });
+}
+
+/// PostgreSQL takes `f(n)` for a cast, unless a function has exactly the argument's type.
+#[test]
+fn a_call_names_its_arguments_type_once_a_domain_has_its_name() {
+    with_session(async |session| {
+        let setup =
+            "CREATE FUNCTION f(bigint) RETURNS bigint RETURN $1 * 100; CREATE TABLE t (n int);
+            CREATE VIEW v AS SELECT f(n) FROM t; CREATE DOMAIN f AS int";
+        session.run(setup).await;
+        let shown = session.ask("SELECT pg_get_viewdef('v')").await;
+        assert!(shown.contains("f((n)::bigint)"), "{shown}");
+    });
+}
+
 /// As in PostgreSQL, the keys are the names that the columns have now.
 #[test]
 fn a_row_under_a_subscript_has_the_names_that_a_dump_gives_it() {

@@ -24,15 +24,15 @@ impl<'e> Binder<'_, 'e> {
     pub(in crate::bind) fn note_built_in(&mut self, call: &Call) {
         let rivals = Vec::from_iter(self.namesakes(&call.name.name).iter().map(|it| it.oid));
         let bytes = call.span.bytes();
-        let needs_schema = self.is_noting()
-            && is_of_information_schema(&call.name.name)
+        let needs_schema = is_of_information_schema(&call.name.name)
             && call.name.qualifier() != Some("information_schema");
-        if rivals.is_empty() && !needs_schema || bytes.is_empty() || call.form != CallForm::Plain {
+        if !self.is_noting() || bytes.is_empty() || call.form != CallForm::Plain {
             return;
         }
         let meaning = self.stored.as_ref().and_then(|it| it.recorded(bytes.start)).cloned();
         let notes = self.notes().expect("it is noting");
         match meaning {
+            // Whatever the type is called by now, a function may have that name too.
             Some(Meaning::Type(ty)) => {
                 notes.rewrite(bytes, Rewrite::Name("CAST".into()));
                 notes.rewrite(call.arg_spans[0].bytes(), Rewrite::Target(ty));
@@ -43,7 +43,7 @@ impl<'e> Binder<'_, 'e> {
                     Rewrite::Name(format!("information_schema.{}", call.name.name)),
                 );
             }
-            None if call.name.schema.is_none() => {
+            None if call.name.schema.is_none() && !rivals.is_empty() => {
                 let name = call.name.name.as_str().into();
                 notes.rewrite(bytes, Rewrite::BuiltIn { name, rivals });
             }
@@ -55,7 +55,14 @@ impl<'e> Binder<'_, 'e> {
     pub(in crate::bind) fn note_call(&mut self, call: &Call, args: &[Expr], chosen: &Candidate) {
         let Some(routine) = &chosen.routine else { return };
         let namesakes = self.namesakes(&routine.name);
-        if namesakes.is_empty() || namesakes.len() == 1 && !Postgres::Function.has(&routine.name) {
+        // PostgreSQL takes a call for a cast to a type of its name, unless its argument fits exactly.
+        let has_other_meaning = || {
+            let (directory, name) = (self.env.access().directory(), &routine.name);
+            Postgres::Function.has(name)
+                || directory.domains.iter().any(|it| it.name == *name)
+                || directory.enums.iter().any(|it| it.definition.name == *name)
+        };
+        if namesakes.is_empty() || namesakes.len() == 1 && !has_other_meaning() {
             return;
         }
         let notes = self.notes().expect("it has found namesakes");
