@@ -117,7 +117,8 @@ impl Runner {
             Command::Prepare { name, types, query, text } => {
                 let mut declared = Vec::new();
                 for ty in types {
-                    declared.push(Type::from_oid(resolve_type(&**env, ty).await?.oid()));
+                    let ty = Type::from_oid(resolve_type(&**env, ty).await?.oid());
+                    declared.push(ty.filter(|it| *it != Type::Unknown));
                 }
                 let source = Source::named(name, declared, query.clone(), text);
                 let prepared = Prepared::new(env, Arc::new(source)).await?;

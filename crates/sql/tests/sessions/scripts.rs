@@ -222,5 +222,6 @@ scripts!(
     transition_tables,
     trigger_firing,
     unicode_case,
+    unknown_parameters,
     views
 );
