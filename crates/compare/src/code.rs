@@ -140,6 +140,8 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "(item($k)).due",
             "(SELECT $k UNION SELECT $k ORDER BY 1 LIMIT 1)",
             "(SELECT unnest(array_prepend('0.$n$n$n', ARRAY[$k])) LIMIT 1)",
+            "(SELECT (coalesce(nullif(x, x), '{0.$n$n$n}'))[1] FROM (VALUES (ARRAY[$k])) v (x))",
+            "(coalesce(NULL::int[], ARRAY[$k]))[1]",
             "(SELECT lag(x, 1, '0.$n$n$n') OVER () FROM (VALUES ($k)) v (x))",
         ],
         // A step that needs only some of its query's rows.
