@@ -73,10 +73,10 @@ impl TlsOptions {
     pub fn clients_of(&self, address: &str) -> Result<baton_pgwire::Config> {
         let addresses = address.to_socket_addrs();
         let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
-        let is_wanted =
-            self.tls || self.client_ca.is_some() || !is_local || options::encrypts_loopback();
+        let is_required = self.tls || !is_local || options::encrypts_loopback();
+        let is_wanted = is_required || self.client_ca.is_some();
         let tls = self.certificate().or_else(|| is_wanted.then(|| Ok(Tls::self_signed()?)));
-        let (tls, allow_plain) = (tls.transpose()?, self.allow_plain);
+        let (tls, allow_plain) = (tls.transpose()?, self.allow_plain || !is_required);
         let clients = baton_pgwire::Config { tls, allow_plain, ..Default::default() };
         if let Some(file) = &self.client_ca {
             clients.authorities.set(&read(file)?).context("cannot use --client-ca")?;

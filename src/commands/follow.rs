@@ -99,7 +99,10 @@ pub fn run(given: &Options) -> Result<()> {
         pg_dump: given.pg_dump.clone(),
         schema: given.schema.as_deref().map(read).transpose()?,
         tls: Tls {
-            client: baton_pgwire::tls_client,
+            client: |pem| {
+                let authorities = pem.map(baton_pgwire::authorities).transpose();
+                authorities.map(baton_pgwire::tls_client).map_err(|fault| fault.to_string())
+            },
             end_point: |certificate| {
                 Some(baton_pgwire::end_point_of(certificate)?.as_ref().to_vec())
             },

@@ -97,7 +97,7 @@ pub fn run(options: Options) -> Result<()> {
     let mut config = configure(options)?;
     config.audit_log = audit.as_ref().map(AuditFile::log);
     let rules = config.clients.rules.clone();
-    let set_rules = move |text: &[u8]| anyhow::Ok(rules.set(str::from_utf8(text)?)?);
+    let set_rules = move |text: &[u8]| anyhow::Ok(rules.set(&String::from_utf8_lossy(text))?);
     if let Some(file) = &rules_file {
         set_rules(&crate::tls::read(file)?)
             .with_context(|| format!("cannot use {}", file.display()))?;
@@ -162,6 +162,5 @@ fn configure(options: Options) -> Result<Config> {
 }
 
 fn list_proxies(proxies: &ProxyCertificates, file: &Path) -> Result<()> {
-    let list = || anyhow::Ok(proxies.set(&std::fs::read(file)?)?);
-    list().with_context(|| format!("cannot read {}", file.display()))
+    proxies.set(&crate::tls::read(file)?).with_context(|| format!("cannot use {}", file.display()))
 }

@@ -194,3 +194,22 @@ fn a_first_password_that_was_retired_stays_so_through_a_restart() {
     let refusal = cluster.try_connect(1).err().expect("the password is refused");
     assert_eq!(refusal.code(), Some(&SqlState::INVALID_PASSWORD));
 }
+
+#[test]
+fn a_certificate_alone_shuts_no_plain_client_out_on_loopback() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    let made = rcgen::generate_simple_self_signed(["proxy".into()]).unwrap();
+    let [cert, key] = ["cert", "key"].map(|name| folder.path().join(name).display().to_string());
+    fs::write(&cert, made.cert.pem()).unwrap();
+    fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    let shown = format!("--tls-cert {cert} --tls-key {key} --client-ca {cert}");
+    for (more, is_admitted) in [("", true), ("--tls", false)] {
+        let (port, node) = (port_for_up(), &cluster.nodes[0].sql);
+        let line = format!("proxy --listen 127.0.0.1:{port} --nodes {node} {shown} {more}");
+        let _proxy = Process::start(&mut baton(&line));
+        eventually("the proxy", || TcpStream::connect(("127.0.0.1", port)).ok());
+        let mut config = postgres::Config::new();
+        config.host("127.0.0.1").port(port).user("baton").password(PASSWORD);
+        assert_eq!(config.connect(NoTls).is_ok(), is_admitted, "{line}");
+    }
+}

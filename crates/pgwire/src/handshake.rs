@@ -24,6 +24,12 @@ impl Handshakes {
         Self(Arc::new(Semaphore::new(baton_host::workers())))
     }
 
+    /// Does other work with keys in the same turns.
+    pub async fn beside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.0.clone().acquire_owned().await.expect("it is never closed");
+        baton_host::blocking(move || (work(), drop(turn)).0).await
+    }
+
     pub async fn accept<S>(
         &self,
         config: Arc<ServerConfig>,

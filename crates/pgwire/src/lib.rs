@@ -20,6 +20,7 @@ mod proxies;
 mod rules;
 mod scram;
 pub mod scram_client;
+mod sections;
 mod tls;
 mod tls_client;
 mod trunk;
@@ -35,17 +36,31 @@ pub use baton_sql::SESSION_CRATES;
 
 use crate::admission::Door;
 pub use crate::admission::Pass;
-pub use crate::authorities::{ClientAuthorities, authorities};
+pub use crate::authorities::{Authorities, ClientAuthorities, authorities};
 pub use crate::connection::{Connection, Stream};
 use crate::login::{Caller, Login};
 pub use crate::opening::{Arrival, NoSession, Reception, Startup};
-pub use crate::rules::{LoginRules, RulesError};
+pub use crate::rules::LoginRules;
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
 pub use crate::trunk::{Loans, Pacer, Trunk, is_dead_alone, is_silent_alone};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;
+
+/// What is wrong with a file of rules or of certificates.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {fault}")]
+pub struct LineError {
+    line: usize,
+    fault: String,
+}
+
+impl LineError {
+    fn new(line: usize, fault: impl Into<String>) -> Self {
+        Self { line, fault: fault.into() }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Config {

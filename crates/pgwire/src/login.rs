@@ -1,5 +1,6 @@
 //! From a startup packet to a session: the user, the rule for it, and its proof.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use baton_wire::Secret;
 use ring::hmac;
 
 use crate::admission::Pass;
+use crate::authorities::Shown;
 use crate::brake::{Account, Brake};
 use crate::connection::{Connection, Proxied};
 use crate::decode::{Body, violation};
@@ -21,8 +23,6 @@ use crate::rules::{Applicant, Demand};
 use crate::trunk::{Loans, Trunked};
 use crate::watchers::Watchers;
 use crate::{Config, LoginRules, ProxyCertificates, scram};
-
-const LONGEST_NAME: usize = 63;
 
 pub struct Login {
     pub engine: Arc<Engine>,
@@ -58,24 +58,28 @@ impl Login {
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Caller)> {
+        let peer = socket.peer_addr();
+        let attempt = RefCell::new(Attempt { client: Some(peer), ..Attempt::default() });
         let serve = async |connection: &mut Connection, arrival, pass: &mut Pass| match arrival {
             Arrival::Startup(startup) => {
-                let peer = socket.peer_addr();
-                let mut attempt = Attempt { client: Some(peer), ..Attempt::default() };
-                let outcome = self.log_in(connection, startup, peer, pass, &mut attempt).await;
-                match &outcome {
-                    Ok(Caller::Client(session)) => session.audit_entry(&attempt),
-                    Err(NoSession::Refused(error)) => self.engine.audit_refusal(&attempt, error),
-                    _ => {}
+                let caller = self.log_in(connection, startup, peer, pass, &attempt).await?;
+                if let Caller::Client(session) = &caller {
+                    session.audit_entry(&attempt.borrow());
                 }
-                outcome
+                Ok(caller)
             }
             Arrival::Cancel(key) => {
                 self.engine.cancel(key).await;
                 Err(NoSession::Over)
             }
         };
-        self.reception.run(&socket, pass, serve).await
+        let on_startup = |startup: &Startup| {
+            let attempt = &mut *attempt.borrow_mut();
+            (attempt.user, attempt.database) =
+                startup.names().map(|(user, database)| (user.into(), database.into())).unzip();
+        };
+        let on_refusal = |error: &SqlError| self.engine.audit_refusal(&attempt.borrow(), error);
+        self.reception.run_watched(&socket, pass, serve, on_startup, on_refusal).await
     }
 
     async fn log_in(
@@ -84,12 +88,12 @@ impl Login {
         mut startup: Startup,
         peer: SocketAddr,
         pass: &mut Pass,
-        attempt: &mut Attempt,
+        attempt: &RefCell<Attempt>,
     ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
         let is_third = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
         let hello = hello.map(|(_, value)| read_hello(&value));
-        attempt.via = hello.as_ref().map(|_| peer);
+        attempt.borrow_mut().via = hello.as_ref().map(|_| peer);
         let own = startup.end_point().map(<[u8]>::to_vec);
         let claimant = match pass.trunk() {
             Some(trunk) => Claimant::OnTrunk(trunk.key),
@@ -124,12 +128,10 @@ impl Login {
                 return Ok(Caller::Trunk(Trunked { key, uses_tls, shown }));
             }
         };
-        attempt.client = client;
+        attempt.borrow_mut().client = client;
         let applicant = applicant(&mut startup, peer, client.filter(|_| proxy.is_some()));
         startup.negotiate(connection);
-        let applicant = applicant?;
-        attempt.user = Some(shortened(&applicant.user).into());
-        attempt.database = Some(shortened(&applicant.database).into());
+        let (applicant, uses_tls) = (applicant?, startup.certificate.is_some());
         let is_plain = startup.parameters.extract_if(.., |(name, _)| name == PLAIN).count() > 0;
         let proxy = match is_for_replication(&startup.parameters) {
             true if proxy.is_some() && !is_plain => {
@@ -141,7 +143,12 @@ impl Login {
         pass.await_turn(connection, || self.engine.pressure()).await?;
         let credentials = self.engine.credentials(&applicant.user).await?;
         let demand = self.demand(&applicant, &credentials)?;
-        attempt.method = Some(demand.method());
+        if !startup.is_listed_proxy && uses_tls != applicant.uses_tls {
+            // Anybody can pose as a proxy, so its word on TLS lifts no rule for its own connection. It has
+            // no certificate that counts, so both rules can ask only for the password.
+            self.demand(&Applicant { uses_tls, ..applicant.clone() }, &credentials)?;
+        }
+        attempt.borrow_mut().method = Some(demand.method());
         let mut proved = None;
         if demand.password {
             let (user, claimed) = (&applicant.user, client.map(|it| it.ip()));
@@ -166,14 +173,17 @@ impl Login {
 
     /// Fails unless a rule lets the client in, and it has the certificate that the rule asks for.
     fn demand(&self, applicant: &Applicant, credentials: &Credentials) -> Result<Demand, SqlError> {
-        let Applicant { user, database, address, uses_tls, .. } = applicant;
-        let (user, database) = (shortened(user), shortened(database));
+        const NO_CERTIFICATE: &str = "connection requires a valid client certificate";
+        let Applicant { user, database, address, uses_tls, shown } = applicant;
         let message = match self.rules.demand(applicant, |group| credentials.is_member(group)) {
             Some(demand) if demand.is_certificate_enough(applicant) => return Ok(demand),
-            Some(_) if applicant.certified.is_none() => {
-                "connection requires a valid client certificate".to_owned()
-            }
-            Some(_) => format!("certificate authentication failed for user \"{user}\""),
+            Some(_) => match shown {
+                Shown::Nothing => NO_CERTIFICATE.to_owned(),
+                Shown::Doubted(cause) => format!("{NO_CERTIFICATE}: {cause}"),
+                Shown::Certified(_) => {
+                    format!("certificate authentication failed for user \"{user}\"")
+                }
+            },
             None => format!(
                 "no log-in rule admits user \"{user}\" to database \"{database}\" from {address} {} TLS",
                 if *uses_tls { "with" } else { "without" }
@@ -198,7 +208,6 @@ impl Login {
 
         let exchange = scram::Exchange::begin(verifier, end_point, &mechanism, &message, &nonce)?;
         let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
-        let user = shortened(user);
         if !self.brake.allows(account).await {
             let message = format!("too many wrong passwords for user \"{user}\" from this address");
             return Err(
@@ -233,25 +242,26 @@ fn applicant(
     let (address, tls) = match (behind, startup.take_word_on_tls()) {
         (Some(client), word) if startup.is_listed_proxy => (client.ip(), word),
         // The certificate of a proxy is none of its clients'.
-        (Some(_), word) => (peer.ip(), startup.certificate.as_ref().and(word).map(|_| None)),
-        (None, _) => (peer.ip(), startup.certificate.as_ref().map(|_| startup.certified.clone())),
+        (Some(_), word) => {
+            (peer.ip(), startup.certificate.as_ref().and(word).map(|_| Shown::Nothing))
+        }
+        (None, _) => (peer.ip(), startup.certificate.as_ref().map(|_| startup.judged.clone())),
     };
-    // The session is for this very user and database, which no other parameter can replace.
-    let mut take = |wanted: &str| {
-        let given = startup.parameters.extract_if(.., |(name, _)| name == wanted);
-        given.last().map(|(_, value)| value).filter(|value| !value.is_empty())
-    };
-    let Some(user) = take("user") else {
+    let Some((user, database)) = startup.names().map(|it| (it.0.to_owned(), it.1.to_owned()))
+    else {
         let message = "no PostgreSQL user name specified in startup packet";
         return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
     };
-    let database = take("database").unwrap_or_else(|| user.clone());
+    // The session is for this very user and database, which no other parameter can replace.
+    startup.parameters.retain(|(name, _)| name != "user" && name != "database");
     startup.parameters.push(("database".into(), database.clone()));
-    Ok(Applicant { user, database, address, uses_tls: tls.is_some(), certified: tls.flatten() })
-}
-
-fn shortened(name: &str) -> &str {
-    &name[..name.floor_char_boundary(LONGEST_NAME)]
+    Ok(Applicant {
+        user,
+        database,
+        address,
+        uses_tls: tls.is_some(),
+        shown: tls.unwrap_or_default(),
+    })
 }
 
 fn read_hello(value: &str) -> Result<Hello, SqlError> {

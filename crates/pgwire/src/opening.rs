@@ -8,16 +8,19 @@ use baton_values::{SqlError, SqlState, sql_error};
 use ring::digest::Digest;
 
 use crate::admission::Pass;
+use crate::authorities::Shown;
 use crate::connection::Connection;
 use crate::decode::{self, Body, Opening, violation};
 use crate::handshake::Handshakes;
+use crate::rules::LONGEST_NAME;
 use crate::trunk::Trunked;
 use crate::{Certificate, Config, encode};
 
 /// The prefix of startup parameters that ask for extensions of the protocol.
 const PROTOCOL_OPTION: &str = "_pq_.";
 
-/// By this one a proxy says that its client uses TLS. The value is empty, or else `=` and the certified name.
+/// By this one a proxy says that its client uses TLS. The value is `=` and the certified name, or
+/// else why a certificate was doubted, or empty.
 const CLIENT_OPTION: &str = "_pq_.baton_tls";
 
 pub struct Reception {
@@ -36,8 +39,7 @@ pub struct Startup {
     pub parameters: Vec<(String, String)>,
     /// The one that the caller was shown, if it uses TLS.
     pub certificate: Option<Certificate>,
-    /// See [`Applicant::certified`](crate::rules::Applicant::certified).
-    pub(crate) certified: Option<String>,
+    pub(crate) judged: Shown,
     /// The `tls-server-end-point` of the caller's own certificate.
     pub(crate) shown: Option<Box<Digest>>,
     /// Whether that is one of a proxy that the operator has listed.
@@ -88,9 +90,27 @@ impl Reception {
         pass: &mut Pass,
         log_in: impl AsyncFnOnce(&mut Connection, Arrival, &mut Pass) -> Result<T, NoSession>,
     ) -> Option<(Connection, T)> {
+        self.run_watched(socket, pass, log_in, |_| {}, |_| {}).await
+    }
+
+    /// [`run`](Self::run), which tells of the startup packet and of any refusal of it, whoever makes that.
+    pub(crate) async fn run_watched<T>(
+        &self,
+        socket: &TcpStream,
+        pass: &mut Pass,
+        log_in: impl AsyncFnOnce(&mut Connection, Arrival, &mut Pass) -> Result<T, NoSession>,
+        on_startup: impl FnOnce(&Startup),
+        on_refusal: impl FnOnce(&SqlError),
+    ) -> Option<(Connection, T)> {
         let mut connection = Connection::new(socket.clone());
+        let mut is_log_in = false;
         let attempt = async {
             let arrival = self.greet(&mut connection, socket, pass.trunk()).await?;
+            if let Arrival::Startup(startup) = &arrival {
+                is_log_in = true;
+                on_startup(startup);
+                self.require_tls(startup)?;
+            }
             log_in(&mut connection, arrival, pass).await
         };
         match baton_host::timeout(self.config.login_timeout, attempt).await.ok()? {
@@ -100,12 +120,23 @@ impl Reception {
                 connection.close().await;
             }
             Err(NoSession::Refused(error)) => {
+                if is_log_in {
+                    on_refusal(&error);
+                }
                 pass.log_refusal(&error);
                 pass.end_turn();
                 connection.refuse(error).await;
             }
         }
         None
+    }
+
+    fn require_tls(&self, startup: &Startup) -> Result<(), SqlError> {
+        if self.config.tls.is_some() && startup.certificate.is_none() && !self.config.allow_plain {
+            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
+            return Err(error.with_hint("Connect with sslmode=require."));
+        }
+        Ok(())
     }
 
     async fn greet(
@@ -146,17 +177,13 @@ impl Reception {
                 Opening::Gss | Opening::Tls => Err(violation("encryption was asked for twice"))?,
             }
         };
-        if self.config.tls.is_some() && tls.is_none() && !self.config.allow_plain {
-            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
-            Err(error.with_hint("Connect with sslmode=require."))?;
-        }
         let end_point = shown.first().and_then(|own| crate::end_point_of(own));
         let end_point = trunk.map_or(end_point, |it| it.shown);
         Ok(Arrival::Startup(Startup {
             minor_version,
             parameters,
             certificate: tls,
-            certified: authorities.certified(&shown),
+            judged: authorities.judge(shown, &self.handshakes).await,
             shown: end_point.map(Box::new),
             is_listed_proxy: end_point.is_some_and(|it| proxies.has(it.as_ref())),
         }))
@@ -176,15 +203,32 @@ impl Startup {
 
     /// For a proxy that has [negotiated](Self::negotiate): adds what it knows of its client's TLS.
     pub fn vouch_for_tls(&mut self) {
-        let name = self.certified.as_ref().map(|name| format!("={name}")).unwrap_or_default();
-        self.parameters.extend(self.certificate.as_ref().map(|_| (CLIENT_OPTION.into(), name)));
+        let word = match &self.judged {
+            Shown::Nothing => String::new(),
+            Shown::Doubted(cause) => cause.clone(),
+            Shown::Certified(name) => format!("={name}"),
+        };
+        self.parameters.extend(self.certificate.as_ref().map(|_| (CLIENT_OPTION.into(), word)));
     }
 
     /// Takes out what a proxy has added. `None` if its client uses no TLS.
-    pub(crate) fn take_word_on_tls(&mut self) -> Option<Option<String>> {
+    pub(crate) fn take_word_on_tls(&mut self) -> Option<Shown> {
         let (_, value) =
             self.parameters.extract_if(.., |(name, _)| name == CLIENT_OPTION).last()?;
-        Some(value.strip_prefix('=').map(str::to_owned))
+        Some(match value.strip_prefix('=') {
+            Some(name) => Shown::Certified(name.into()),
+            None if value.is_empty() => Shown::Nothing,
+            None => Shown::Doubted(value),
+        })
+    }
+
+    /// The user and the database, cut to the length of a name. Of several, the last counts.
+    pub(crate) fn names(&self) -> Option<(&str, &str)> {
+        let name = |wanted: &str| {
+            let (_, name) = self.parameters.iter().rfind(|(name, _)| name == wanted)?;
+            Some(&name[..name.floor_char_boundary(LONGEST_NAME)]).filter(|it| !it.is_empty())
+        };
+        name("user").map(|user| (user, name("database").unwrap_or(user)))
     }
 
     /// What the caller may bind its password to.

@@ -16,7 +16,9 @@ use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{self, ServerConfig};
 use tokio_rustls::server::TlsStream;
 
+use crate::LineError;
 use crate::authorities::AnyCaller;
+use crate::sections::{Section, sections};
 
 /// The certificate that a node shows. Clones share it, and so see it renewed.
 #[derive(Clone, Debug)]
@@ -47,8 +49,6 @@ pub enum TlsError {
     Key(pem::Error),
     #[error("the TLS certificate and key can't be used: {0}")]
     Unusable(#[from] rustls::Error),
-    #[error("the authorities or their revocation lists can't be used: {0}")]
-    Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("cannot make a TLS certificate: {0}")]
     Generation(#[from] rcgen::Error),
 }
@@ -113,11 +113,10 @@ impl Tls {
 
 impl ProxyCertificates {
     /// Lists just the certificates in this text from now on.
-    pub fn set(&self, pem: &[u8]) -> Result<(), TlsError> {
-        let listed: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
-        let listed = Some(listed.map_err(TlsError::Certificate)?).filter(|it| !it.is_empty());
-        let listed = listed.ok_or(TlsError::Certificate(pem::Error::NoItemsFound))?;
-        *self.0.write() = listed.iter().filter_map(|it| end_point_of(it)).collect();
+    pub fn set(&self, pem: &[u8]) -> Result<(), LineError> {
+        let fault = "a proxy is listed by a certificate that is signed with RSA (PKCS #1) or ECDSA over SHA-2";
+        let end_point = |it: &Section| end_point_of(&it.der).ok_or_else(|| it.fault(fault));
+        *self.0.write() = sections(pem)?.iter().map(end_point).collect::<Result<_, _>>()?;
         Ok(())
     }
 

@@ -5,38 +5,45 @@ use std::sync::Arc;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
 };
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{
-    ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
 };
+
+use crate::authorities::{Authorities, Doubt, Holder};
 
 /// With no `authorities`, any certificate will do. The server must still have its key, since passwords
 /// and claims are bound to it.
-pub fn tls_client(authorities: Option<RootCertStore>) -> ClientConfig {
+pub fn tls_client(authorities: Option<Authorities>) -> ClientConfig {
     let provider = crate::tls::tls_provider();
-    let any = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
+    let verifier = Verifier(provider.signature_verification_algorithms, authorities);
     let builder = ClientConfig::builder_with_provider(provider);
     let builder = builder.with_safe_default_protocol_versions().expect("ring has them");
-    let builder = match authorities {
-        Some(roots) => builder.with_root_certificates(roots),
-        None => builder.dangerous().with_custom_certificate_verifier(any),
-    };
-    builder.with_no_client_auth()
+    builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth()
 }
 
 #[derive(Debug)]
-struct AnyCertificate(WebPkiSupportedAlgorithms);
+struct Verifier(WebPkiSupportedAlgorithms, Option<Authorities>);
 
-impl ServerCertVerifier for AnyCertificate {
+impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
+        own: &CertificateDer<'_>,
+        others: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
         _: &[u8],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if let Some(authorities) = &self.1 {
+            authorities.verify(own, others, Holder::Server, now).map_err(|doubt| match doubt {
+                Doubt::Path => CertificateError::UnknownIssuer.into(),
+                _ => Error::General(doubt.to_string()),
+            })?;
+            verify_server_name(&ParsedCertificate::try_from(own)?, name)?;
+        }
         Ok(ServerCertVerified::assertion())
     }
 

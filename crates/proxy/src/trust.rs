@@ -5,13 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
-use baton_pgwire::{Certificate, TlsError};
+use baton_pgwire::{Authorities, Certificate, LineError};
 use parking_lot::RwLock;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 /// Clones share their authorities, and so see them renewed.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ pub(crate) fn is_local(node: SocketAddr) -> bool {
 
 impl Trust {
     /// A node must show a certificate for its address from one of these authorities, in PEM.
-    pub fn in_authorities(pem: &[u8]) -> Result<Self, TlsError> {
+    pub fn in_authorities(pem: &[u8]) -> Result<Self, LineError> {
         Ok(Self::new(Some(baton_pgwire::authorities(pem)?), Level::Verified))
     }
 
@@ -54,7 +54,7 @@ impl Trust {
         Self::new(None, Level::Any)
     }
 
-    fn new(authorities: Option<RootCertStore>, level: Level) -> Self {
+    fn new(authorities: Option<Authorities>, level: Level) -> Self {
         let mut config = baton_pgwire::tls_client(authorities);
         config.resumption = Resumption::disabled();
         Self { connector: Arc::new(RwLock::new(Arc::new(config).into())), level }

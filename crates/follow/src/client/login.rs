@@ -16,9 +16,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::pki_types::ServerName;
 
 use super::address::{Address, Binding, SslMode};
 use super::{Connection, Stream};
@@ -28,8 +27,8 @@ use crate::{Failure, Result};
 /// The program's own rules for a client's TLS.
 #[derive(Clone, Copy)]
 pub struct Tls {
-    /// With no authorities, any certificate will do.
-    pub client: fn(Option<RootCertStore>) -> ClientConfig,
+    /// Takes a file of authorities, or says what is wrong with it. With none, any certificate will do.
+    pub client: fn(Option<&[u8]>) -> std::result::Result<ClientConfig, String>,
     /// A certificate's `tls-server-end-point` channel binding.
     pub end_point: fn(&[u8]) -> Option<Vec<u8>>,
 }
@@ -85,18 +84,12 @@ impl std::fmt::Display for Side {
 
 impl Server {
     pub fn new(address: Address, side: Side, tls: Tls) -> Result<Rc<Self>> {
-        let read = |file: &std::path::PathBuf| {
-            let found = CertificateDer::pem_file_iter(file)
-                .and_then(Iterator::collect::<std::result::Result<Vec<_>, _>>);
-            let mut roots = RootCertStore::empty();
-            match found.map(|found| roots.add_parsable_certificates(found)) {
-                Ok((1.., _)) => Ok(roots),
-                Ok(_) => stop!("{} holds no certificate in PEM", file.display()),
-                Err(error) => stop!("cannot read {}: {error}", file.display()),
-            }
+        let file = address.authorities.as_deref();
+        let pem = file.map(std::fs::read).transpose().map_err(|error| error.to_string());
+        let connector = match pem.and_then(|pem| (tls.client)(pem.as_deref())) {
+            Ok(config) => Arc::new(config).into(),
+            Err(fault) => stop!("cannot use the sslrootcert of {side}: {fault}"),
         };
-        let roots = address.authorities.as_ref().map(read).transpose()?;
-        let connector = Arc::new((tls.client)(roots)).into();
         Ok(Rc::new(Self { address, side, tls, connector, host: Cell::new(0) }))
     }
 

@@ -1,12 +1,15 @@
 //! The protocol as clients meet it, against a real engine on a simulated network.
 
 mod admission;
+mod authorities;
 mod driver;
 mod fuzz;
 mod login;
 mod messages;
+mod pki;
 mod proxies;
 mod raw;
+mod rules;
 mod salts;
 mod server;
 mod trunks;

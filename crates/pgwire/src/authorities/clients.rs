@@ -8,32 +8,36 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tokio_rustls::rustls::client::danger::HandshakeSignatureValid;
 use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
 use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use tokio_rustls::rustls::{
-    DigitallySignedStruct, DistinguishedName, Error, RootCertStore, SignatureScheme,
-};
+use tokio_rustls::rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
-use crate::TlsError;
-use crate::tls::{Field, field_of, fields_of, tls_provider};
+use super::{Authorities, Holder, authorities};
+use crate::LineError;
+use crate::handshake::Handshakes;
+use crate::tls::{Field, field_of, fields_of};
 
 const COMMON_NAME: [u64; 4] = [2, 5, 4, 3];
 
 /// Those who sign clients' certificates. Clones share them, and so see them renewed.
 #[derive(Clone, Debug, Default)]
-pub struct ClientAuthorities(Arc<RwLock<Option<Arc<dyn ClientCertVerifier>>>>);
+pub struct ClientAuthorities(Arc<RwLock<Option<Arc<Authorities>>>>);
+
+/// What has come of a client's certificate.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Shown {
+    #[default]
+    Nothing,
+    /// With the cause.
+    Doubted(String),
+    /// With its common name, which is empty if it has not just one.
+    Certified(String),
+}
 
 impl ClientAuthorities {
     /// Goes by the certificates and the revocation lists in this text from now on.
-    pub fn set(&self, pem: &[u8]) -> Result<(), TlsError> {
-        let lists: Result<Vec<_>, _> = CertificateRevocationListDer::pem_slice_iter(pem).collect();
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(authorities(pem)?.into(), tls_provider())
-                .with_crls(lists.map_err(TlsError::Certificate)?)
-                .allow_unknown_revocation_status();
-        *self.0.write() = Some(verifier.build()?);
+    pub fn set(&self, pem: &[u8]) -> Result<(), LineError> {
+        *self.0.write() = Some(authorities(pem)?.into());
         Ok(())
     }
 
@@ -41,25 +45,25 @@ impl ClientAuthorities {
         self.0.read().is_some()
     }
 
-    /// The name that one of them vouches for now. It is empty if the certificate has not just one.
-    pub(crate) fn certified(&self, chain: &[CertificateDer<'_>]) -> Option<String> {
-        let (verifier, (own, others)) = (self.0.read().clone()?, chain.split_first()?);
-        let verified = verifier.verify_client_cert(own, others, UnixTime::now());
-        verified.inspect_err(|error| tracing::debug!(%error, "a client's certificate")).ok()?;
-        Some(common_name(own).unwrap_or_default())
+    /// Whom they vouch for now. That takes about as long as the handshake, and so shares its threads.
+    pub(crate) async fn judge(
+        &self,
+        chain: Vec<CertificateDer<'static>>,
+        handshakes: &Handshakes,
+    ) -> Shown {
+        let authorities = self.0.read().clone().filter(|_| !chain.is_empty());
+        let Some(authorities) = authorities else { return Shown::Nothing };
+        let judge = move || match authorities.verify(
+            &chain[0],
+            &chain[1..],
+            Holder::Client,
+            UnixTime::now(),
+        ) {
+            Ok(()) => Shown::Certified(common_name(&chain[0]).unwrap_or_default()),
+            Err(doubt) => Shown::Doubted(doubt.to_string()),
+        };
+        handshakes.beside(judge).await
     }
-}
-
-/// The certificates in a text, of which there must be one.
-pub fn authorities(pem: &[u8]) -> Result<RootCertStore, TlsError> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(pem) {
-        roots.add(certificate.map_err(TlsError::Certificate)?)?;
-    }
-    if roots.is_empty() {
-        return Err(TlsError::Certificate(pem::Error::NoItemsFound));
-    }
-    Ok(roots)
 }
 
 fn common_name(certificate: &[u8]) -> Option<String> {

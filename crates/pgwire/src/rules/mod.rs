@@ -1,30 +1,32 @@
 //! Who may log in from where, and how. The rules are written as in PostgreSQL's `pg_hba.conf`.
 
+mod words;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use parking_lot::RwLock;
 
+use self::words::{Field, Word};
+use crate::LineError;
+use crate::authorities::Shown;
+
+/// In bytes. A client's longer name is cut.
+pub(crate) const LONGEST_NAME: usize = 63;
+
 /// Until some are set, everybody may try a password. Clones share them, and so see them renewed.
 #[derive(Clone, Debug, Default)]
 pub struct LoginRules(Arc<RwLock<Option<Vec<Rule>>>>);
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("line {line}: {fault}")]
-pub struct RulesError {
-    line: usize,
-    fault: String,
-}
-
 /// What is known of a client before it has proved anything.
+#[derive(Clone)]
 pub(crate) struct Applicant {
     pub user: String,
     pub database: String,
     pub address: IpAddr,
     pub uses_tls: bool,
-    /// The common name in its certificate, if one of the clients' authorities has signed that.
-    pub certified: Option<String>,
+    pub shown: Shown,
 }
 
 /// What a rule asks of a client.
@@ -53,27 +55,14 @@ struct Rule {
     demand: Option<Demand>,
 }
 
-/// One that is in quotes is no keyword.
-#[derive(Clone, Debug, Default)]
-struct Word {
-    text: String,
-    is_quoted: bool,
-}
-
-impl Word {
-    fn bare(&self) -> &str {
-        if self.is_quoted { "" } else { &self.text }
-    }
-}
-
 impl Demand {
     const PASSWORD: Self = Self { password: true, certificate: Certified::No };
 
     pub fn is_certificate_enough(self, applicant: &Applicant) -> bool {
-        match self.certificate {
-            Certified::No => true,
-            Certified::InAnyName => applicant.certified.is_some(),
-            Certified::InUsersName => applicant.certified.as_ref() == Some(&applicant.user),
+        match (self.certificate, &applicant.shown) {
+            (Certified::No, _) | (Certified::InAnyName, Shown::Certified(_)) => true,
+            (Certified::InUsersName, Shown::Certified(name)) => *name == applicant.user,
+            (_, Shown::Nothing | Shown::Doubted(_)) => false,
         }
     }
 
@@ -89,15 +78,14 @@ impl Demand {
 
 impl LoginRules {
     /// Goes by the rules in this text from now on, unless it has a fault.
-    pub fn set(&self, text: &str) -> Result<(), RulesError> {
+    pub fn set(&self, text: &str) -> Result<(), LineError> {
         let mut rules = Vec::new();
-        for (line, text) in (1..).zip(text.lines()) {
-            let rule = fields(text).and_then(|fields| Rule::read(&fields));
-            rules.extend(rule.map_err(|fault| RulesError { line, fault })?);
+        for (line, fields) in words::lines(text)? {
+            rules.extend(Rule::read(&fields).map_err(|fault| LineError::new(line, fault))?);
         }
         // A file that is being written may be empty for a moment.
         if rules.is_empty() {
-            return Err(RulesError { line: 1, fault: "there is no rule for any host".into() });
+            return Err(LineError::new(1, "there is no rule for any host"));
         }
         *self.0.write() = Some(rules);
         Ok(())
@@ -121,34 +109,29 @@ impl LoginRules {
     }
 }
 
-/// The fields of a line, each of which is a list.
-fn fields(line: &str) -> Result<Vec<Vec<Word>>, String> {
-    let (mut fields, mut is_in_quotes, mut is_in_field) = (Vec::<Vec<Word>>::new(), false, false);
-    for char in line.chars() {
-        if !is_in_quotes && char == '#' {
-            break;
-        } else if !is_in_quotes && char.is_whitespace() {
-            let last = fields.last().and_then(|list| list.last());
-            // A list goes on after a comma.
-            is_in_field &= last.is_some_and(|word| word.text.is_empty() && !word.is_quoted);
-            continue;
-        } else if !std::mem::replace(&mut is_in_field, true) {
-            fields.push(vec![Word::default()]);
-        }
-        let list = fields.last_mut().expect("a field has begun");
-        let word = list.last_mut().expect("a field has a word");
-        match char {
-            '"' => (is_in_quotes, word.is_quoted) = (!is_in_quotes, true),
-            ',' if !is_in_quotes => list.push(Word::default()),
-            _ => word.text.push(char),
-        }
-    }
-    if is_in_quotes { Err("a quote is not closed".into()) } else { Ok(fields) }
+/// The standard library refuses a leading zero in an address, which PostgreSQL takes for octal.
+fn network(text: &str) -> Option<IpNet> {
+    let (address, length) = text.split_once('/')?;
+    IpNet::new(address.parse().ok()?, length.parse().ok()?).ok()
+}
+
+/// Refuses a name that would match nobody here, but somebody in PostgreSQL or in the writer's mind.
+fn require_plain(word: &Word) -> Result<(), String> {
+    let fault = if word.text.starts_with('/') {
+        "is a pattern, which is not supported"
+    } else if word.bare().starts_with('@') {
+        "is not supported: list the names that the file has"
+    } else if word.bare().strip_prefix('+').unwrap_or(&word.text).len() > LONGEST_NAME {
+        &format!("is longer than a name's {LONGEST_NAME} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(format!("\"{}\" {fault}", word.text))
 }
 
 impl Rule {
     /// `None` for a line that no connection can match.
-    fn read(fields: &[Vec<Word>]) -> Result<Option<Self>, String> {
+    fn read(fields: &[Field]) -> Result<Option<Self>, String> {
         let single = |at: usize, what: &str| match fields.get(at).map(|list| &list[..]) {
             Some([word]) => Ok(word.text.as_str()),
             Some(_) => Err(format!("there must be one {what}")),
@@ -162,8 +145,8 @@ impl Rule {
             Some(other) => return Err(format!("\"{other}\" is not host, hostssl or hostnossl")),
         };
         let network = match single(3, "address")? {
-            "all" => None,
-            text => Some(text.parse().map_err(|_| {
+            _ if fields[3][0].bare() == "all" => None,
+            text => Some(network(text).ok_or_else(|| {
                 format!("\"{text}\" is not all, or a network such as 10.1.0.0/16 or ::1/128")
             })?),
         };
@@ -186,11 +169,8 @@ impl Rule {
             return Err("only a hostssl rule can ask for a certificate".into());
         }
         let [databases, users] = [1, 2].map(|at| fields[at].clone());
-        let is_odd = |it: &&Word| it.bare().starts_with(['@', '/']) || it.bare() == "samegroup";
-        match databases.iter().chain(&users).find(is_odd) {
-            Some(Word { text, .. }) => Err(format!("\"{text}\" is not supported")),
-            None => Ok(Some(Self { uses_tls, databases, users, network, demand })),
-        }
+        databases.iter().chain(&users).try_for_each(require_plain)?;
+        Ok(Some(Self { uses_tls, databases, users, network, demand }))
     }
 
     fn is_for(&self, applicant: &Applicant, is_member: &impl Fn(&str) -> bool) -> bool {
@@ -198,7 +178,7 @@ impl Rule {
         let is_database = |word: &Word| match word.bare() {
             "all" => true,
             "sameuser" => database == user,
-            "samerole" => is_member(database),
+            "samerole" | "samegroup" => is_member(database),
             // That stands for physical replication.
             "replication" => false,
             _ => word.text == *database,
@@ -242,7 +222,8 @@ mod tests {
         ] {
             let (name, address) = (user.to_owned(), address.parse().unwrap());
             let database = database.to_owned();
-            let applicant = Applicant { user: name, database, address, uses_tls, certified: None };
+            let applicant =
+                Applicant { user: name, database, address, uses_tls, shown: Shown::Nothing };
             let demand = rules.demand(&applicant, |group| (user, group) == ("clerk", "clerks"));
             assert_eq!(demand.map(Demand::method), method, "{user} from {address}");
         }
