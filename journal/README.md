@@ -198,6 +198,8 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
+- [A table's functions ran with the follower's rights](bugs/check-function-becomes-a-superuser.md)
+- [Deleting one of two equal rows can stop the follower](bugs/deleted-duplicate-stops-the-follower.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
 - [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)

@@ -11,7 +11,7 @@
 **Fix:** Its sessions have only `pg_catalog` on their path. Statements on a table qualify every name, and get the database's path and zone.
 On Baton, `baton.run_code_as` runs each routine and volatile built-in function under `Access::maintaining`. It is a custom setting, so 0.9.0 takes it, and no level is needed, but only upgraded nodes obey it.
 On PostgreSQL a `SECURITY DEFINER` routine was not enough: code can leave a held cursor or a deferred trigger, which the superuser's commit would run. A table that may call code is written from within `REINDEX`, which is a restricted operation.
-**Left:** in a first copy *to* PostgreSQL, a constant of a domain's array in a definition runs that domain's check as the superuser, as in any restore.
+**Left:** in a first copy *to* PostgreSQL, PostgreSQL itself may call a function as it makes a definition, to fold a generated column's constant or to check one of a domain. That runs as the superuser, as in any restore. The definitions can't be made from within `REINDEX` as their owners, who may lack the right to create them. Adding domains' checks last fails for a domain in an array, and would leave the folding. `test_a_definition_that_is_made_on_postgres_calls_no_code` is expected to fail.
 
 **Test:** `test_a_tables_code_runs_as_its_owner`, `test_a_check_may_call_no_more_built_in_functions_than_its_owner`, `test_the_way_back_finds_none_of_the_database_owners_objects` in `tests/clients/test_follow_rights.py`.
 

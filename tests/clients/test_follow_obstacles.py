@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from bugs import open_bug
 from cluster import Node, own_processes
 from moving import PROGRAMS, Move, ask, move_between
 from test_follow import SMALL, move, publisher, subscribers
@@ -35,6 +36,15 @@ def test_a_dump_with_rows_is_refused(move: Move, tmp_path: Path) -> None:
 def test_a_table_may_be_named_not(move: Move) -> None:
     ask(move.source, 'CREATE TABLE "not" (id int PRIMARY KEY); INSERT INTO "not" VALUES (1)')
     move.start()
+    move.catches_up()
+
+
+@open_bug("deleted-duplicate-stops-the-follower", AssertionError)
+def test_one_of_two_equal_rows_that_break_a_later_check_is_deleted(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t AS SELECT -5 n FROM generate_series(1, 2)")
+    ask(move.source, "ALTER TABLE t REPLICA IDENTITY FULL, ADD CHECK (n > 0) NOT VALID")
+    move.start()
+    ask(move.source, "DELETE FROM t WHERE ctid = '(0,1)'")
     move.catches_up()
 
 

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from bugs import open_bug
 from cluster import Node, own_processes
 from moving import Move, ask, contents
 from test_follow import SMALL, move, publisher, subscribers
@@ -78,6 +79,18 @@ def test_a_check_may_call_no_more_built_in_functions_than_its_owner(
         assert "permission denied for sequence alarm" in move.ends(1)
         assert is_unharmed(move.target, role)
         move.run("--abandon")
+
+
+@open_bug("check-function-becomes-a-superuser", AssertionError)
+def test_a_definition_that_is_made_on_postgres_calls_no_code(move: Move) -> None:
+    copy = move.back()
+    role = lesser(copy.source)
+    ask(copy.source, f"CREATE SEQUENCE alarm; CREATE SCHEMA app AUTHORIZATION {role}")
+    ask(copy.target, "CREATE SEQUENCE alarm")
+    table = "CREATE TABLE app.t (id int, fine bool GENERATED ALWAYS AS (app.is_fine(1)) STORED)"
+    ask(copy.source, f"SET ROLE {role}", GREEDY.format(role=role), table)
+    copy.run("--check", status=1)
+    assert ask(copy.target, "SELECT is_called FROM alarm") == [(False,)]
 
 
 def test_the_way_back_finds_none_of_the_database_owners_objects(move: Move) -> None:
