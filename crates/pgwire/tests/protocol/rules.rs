@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_continuity::{Hello, KIND, OPTION, PublicKey};
 use baton_pgwire::{Config, LoginRules, Tls};
-use baton_sql::AuditLog;
+use baton_sql::{AuditEntry, AuditLog};
 use parking_lot::Mutex;
 
 use crate::pki::encrypted;
@@ -130,7 +130,7 @@ fn a_refusal_for_want_of_tls_is_entered() {
         let (engine, entries) =
             (server::engine("/data".as_ref()).await, Arc::new(Mutex::new(vec![])));
         let log = entries.clone();
-        engine.audit_to(AuditLog(Arc::new(move |it| {
+        engine.audit_to(AuditLog(Arc::new(move |it: &AuditEntry<'_>| {
             log.lock().push(format!("{} {:?} {:?} {:?}", it.event, it.user, it.database, it.code));
         })));
         let config = Config { tls: Some(Tls::self_signed().unwrap()), ..Config::default() };
