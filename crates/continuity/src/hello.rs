@@ -47,11 +47,11 @@ pub enum Hello {
 }
 
 impl Hello {
-    /// Whether both this process and the proxy that sent this value have level 3.
-    pub fn is_of_third_level(value: &str) -> bool {
+    /// Whether both this process and the proxy that sent this value have this level.
+    pub fn is_of_level(value: &str, level: Level) -> bool {
         let levels = |bytes: Vec<u8>| crate::decode::<(Levels, Blob<'_>)>(&bytes).map(|it| it.0);
         let theirs = BASE64.decode(value).ok().and_then(levels);
-        theirs.is_some_and(|it| it.newest.min(Levels::ours().newest) >= Level::THIRD)
+        theirs.is_some_and(|it| it.newest.min(Levels::ours().newest) >= level)
     }
 
     /// `None` if it is malformed. The error is worded for the proxy, which has no level in common with

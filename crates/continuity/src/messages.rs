@@ -67,6 +67,8 @@ pub enum Frame<'a> {
     /// From the proxy, to be answered at once. The node is to leave this long between its writes from now on.
     Ping(Duration),
     Pong,
+    /// [`FromNode::Keepalive`] for a proxy of level 4. It passes the replies that the client is not reading.
+    Keepalive(u64, #[serde(with = "KeepaliveFields")] Keepalive),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

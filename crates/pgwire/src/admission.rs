@@ -227,6 +227,13 @@ impl Pass {
         self.door.desertions.note(waiting_since.elapsed());
     }
 
+    /// Starts a stranger's fair time anew, since the wait is not its own fault.
+    pub fn excuse(&mut self, socket: &TcpStream) {
+        if let Some(stranger) = &mut self.stranger {
+            *stranger = self.door.lobby.squeeze_in(socket);
+        }
+    }
+
     /// Turns a stranger into a session, if there is room for one.
     pub fn take_seat(&mut self) -> Result<()> {
         let mut crowd = self.door.crowd.lock();

@@ -43,7 +43,7 @@ pub use crate::opening::{Arrival, NoSession, Reception, Startup};
 pub use crate::rules::LoginRules;
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
-pub use crate::trunk::{Loans, Pacer, Trunk, is_dead_alone, is_silent_alone};
+pub use crate::trunk::{LOOK, Loans, Pacer, Ride, Trunk, is_dead_alone, is_silent_alone};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;
@@ -152,10 +152,11 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     socket.reset_on_close(true);
     let proxy = connection.proxied.as_ref().map(|proxied| proxied.key);
     let _listed = proxy.map(|key| watchers.enlist(key, session.number(), socket.clone()));
+    let _awaited = proxy.map(|_| engine.delay_exit());
     let connection = watch::serve(session, connection, &socket, engine, &pass).await;
     if connection.proxied.is_some() {
         socket.reset_on_close(false);
-        Box::pin(connection.part_from_proxy()).await;
+        Box::pin(connection.part_from_proxy(!engine.is_serving())).await;
     } else if connection.is_broken_off {
         Box::pin(connection.await_path(&socket)).await;
     } else {

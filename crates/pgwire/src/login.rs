@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use baton_continuity::{Hello, OPTION, PLAIN, PublicKey};
 use baton_host::TcpStream;
+use baton_model::Level;
 use baton_sql::{Attempt, Credentials, Engine, ScramVerifier, Session, is_for_replication};
 use baton_values::{SqlError, SqlState, sql_error};
 use baton_wire::Secret;
@@ -69,7 +70,11 @@ impl Login {
                 Ok(caller)
             }
             Arrival::Cancel(key) => {
-                self.engine.cancel(key).await;
+                // A cut may have delayed it, and the session has then gone on elsewhere.
+                match pass.trunk().is_some_and(|it| it.is_fourth) {
+                    true => self.engine.cancel_seat(key),
+                    false => self.engine.cancel(key).await,
+                }
                 Err(NoSession::Over)
             }
         };
@@ -91,7 +96,8 @@ impl Login {
         attempt: &RefCell<Attempt>,
     ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
-        let is_third = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
+        let has = |level| hello.as_ref().is_some_and(|it| Hello::is_of_level(&it.1, level));
+        let (is_third, is_fourth) = (has(Level::THIRD), has(Level::FOURTH));
         let hello = hello.map(|(_, value)| read_hello(&value));
         attempt.borrow_mut().via = hello.as_ref().map(|_| peer);
         let own = startup.end_point().map(<[u8]>::to_vec);
@@ -125,7 +131,7 @@ impl Login {
                 proxies::hear_proof(connection, key, own.as_deref().unwrap_or_default()).await?;
                 let (uses_tls, shown) =
                     (startup.certificate.is_some(), startup.shown.map(|it| *it));
-                return Ok(Caller::Trunk(Trunked { key, uses_tls, shown }));
+                return Ok(Caller::Trunk(Trunked { key, uses_tls, shown, is_fourth }));
             }
         };
         attempt.borrow_mut().client = client;

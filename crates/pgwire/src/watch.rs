@@ -131,7 +131,8 @@ impl Client for Shared<'_> {
 
     fn set_keepalive(&mut self, keepalive: Keepalive) {
         self.1.set_keepalive(keepalive);
-        if let Some(proxy) = self.proxy() {
+        let is_sent = self.3.pass.trunk().is_some_and(|it| it.is_fourth);
+        if let Some(proxy) = self.proxy().filter(|_| !is_sent) {
             proxy.append(&FromNode::Keepalive(keepalive));
         }
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use baton_host::{timeout, until};
+use baton_pgwire::Ride;
 use baton_sql::CancelKey;
 use bytes::BytesMut;
 use parking_lot::Mutex;
@@ -24,9 +25,11 @@ pub struct Targets(Mutex<BTreeMap<(i32, i32), Arc<Target>>>);
 #[derive(Default)]
 struct Target {
     is_cancelled: AtomicBool,
-    seat: Mutex<Option<(Arc<Node>, CancelKey)>>,
+    seat: Mutex<Option<Seat>>,
     seated: Notify,
 }
+
+type Seat = (Arc<Node>, Option<Ride>, CancelKey);
 
 /// A session's entry among the targets, removed on drop.
 pub struct Listing<'t> {
@@ -36,9 +39,9 @@ pub struct Listing<'t> {
 }
 
 impl Targets {
-    pub fn add(&self, key: CancelKey, node: &Arc<Node>) -> Listing<'_> {
+    pub fn add(&self, key: CancelKey, node: &Arc<Node>, ride: Option<Ride>) -> Listing<'_> {
         let listing = Listing { targets: self, key, target: Arc::default() };
-        listing.seat(node, key);
+        listing.seat(node, ride, key);
         self.0.lock().insert((key.pid, key.secret), listing.target.clone());
         listing
     }
@@ -49,8 +52,8 @@ impl Targets {
 }
 
 impl Listing<'_> {
-    pub fn seat(&self, node: &Arc<Node>, key: CancelKey) {
-        *self.target.seat.lock() = Some((node.clone(), key));
+    pub fn seat(&self, node: &Arc<Node>, ride: Option<Ride>, key: CancelKey) {
+        *self.target.seat.lock() = Some((node.clone(), ride, key));
         self.target.seated.notify_waiters();
     }
 
@@ -75,24 +78,31 @@ impl Drop for Listing<'_> {
 pub async fn pass_on(shared: &Shared, key: CancelKey) {
     let target = shared.targets.0.lock().get(&(key.pid, key.secret)).cloned();
     let deliver = async {
-        let (node, key) = match target {
-            Some(target) => {
-                target.is_cancelled.store(true, SeqCst);
-                until(&target.seated, || target.seat.lock().clone()).await
-            }
-            // It may be for a session of another proxy that shares this one's name.
-            None => (shared.nodes.place(None).await.node.clone(), key),
+        let Some(target) = target else {
+            // It may be for a session of another proxy that shares this one's name. On a trunk, it would be
+            // only for that node's own.
+            let node = shared.nodes.place(None).await.node.clone();
+            let link = Box::pin(Link::dial(&node.address, &shared.trust));
+            return shared.unless_lost(&node, send(link, key)).await;
         };
-        shared.unless_lost(&node, send(shared, &node, key)).await
+        target.is_cancelled.store(true, SeqCst);
+        let (node, ride, key) = until(&target.seated, || target.seat.lock().clone()).await;
+        // If the session's own trunk loses it, the session is resumed with it.
+        let link = async {
+            match ride.and_then(|it| it.open_beside()) {
+                Some(channel) => Ok(Link::on_trunk(channel, None, false)),
+                None => Link::open(shared, &node, || shared.trust.clone()).await,
+            }
+        };
+        shared.unless_lost(&node, send(link, key)).await
     };
     if let Ok(Err(error)) = timeout(PATIENCE, deliver).await {
         tracing::debug!(%error, "cannot pass on a cancel");
     }
 }
 
-async fn send(shared: &Shared, node: &Node, key: CancelKey) -> io::Result<()> {
-    let (mut link, mut request) =
-        (Link::open(shared, node, || shared.trust.clone()).await?, BytesMut::new());
+async fn send(link: impl Future<Output = io::Result<Link>>, key: CancelKey) -> io::Result<()> {
+    let (mut link, mut request) = (link.await?, BytesMut::new());
     frontend::cancel_request(key.pid, key.secret, &mut request);
     link.send(&request).await?;
     let _closed = link.fill().await;

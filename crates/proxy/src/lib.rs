@@ -20,6 +20,7 @@ mod pipe;
 mod plain;
 mod relay;
 mod resets;
+mod seating;
 mod session;
 mod shares;
 mod spares;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey};
 use baton_host::{Keepalive, TcpStream, timeout};
-use baton_pgwire::{Stream, decode};
+use baton_pgwire::{Ride, Stream, decode};
 use baton_values::SqlState;
 use bytes::{Bytes, BytesMut};
 use postgres_protocol::message::frontend;
@@ -38,6 +38,8 @@ pub struct Link {
     pub end_point: Option<Vec<u8>>,
     /// Whether nobody can have stood in for the node.
     pub is_verified: bool,
+    /// Only a channel has one.
+    pub ride: Option<Ride>,
 }
 
 impl Link {
@@ -53,13 +55,13 @@ impl Link {
         }
     }
 
-    pub fn on_trunk(channel: TcpStream, is_verified: bool) -> Self {
-        Self { end_point: None, ..Self::plain(channel, is_verified) }
+    pub fn on_trunk(channel: TcpStream, ride: Option<Ride>, is_verified: bool) -> Self {
+        Self { end_point: None, ride, ..Self::plain(channel, is_verified) }
     }
 
     fn plain(socket: TcpStream, is_verified: bool) -> Self {
         let (stream, input, end_point) = (Box::new(socket.clone()), BytesMut::new(), Some(vec![]));
-        Self { socket, stream, uses_tls: false, input, end_point, is_verified }
+        Self { socket, stream, uses_tls: false, input, end_point, is_verified, ride: None }
     }
 
     pub async fn dial(address: &str, trust: &Trust) -> io::Result<Self> {
@@ -79,7 +81,15 @@ impl Link {
                 let (stream, end_point) = (Box::new(stream), Some(end_point));
                 // Even a local address may be a tunnel's, behind which anybody can show a certificate.
                 let is_verified = trust.verifies();
-                Ok(Self { socket, stream, uses_tls: true, input, end_point, is_verified })
+                Ok(Self {
+                    socket,
+                    stream,
+                    uses_tls: true,
+                    input,
+                    end_point,
+                    is_verified,
+                    ride: None,
+                })
             }
             b'N' if trust.allows_plain(node) => Ok(Self::plain(socket, is_local(node))),
             b'N' => Err(io::Error::other("it does not offer TLS")),

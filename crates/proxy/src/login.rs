@@ -5,15 +5,18 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND, PLAIN};
-use baton_host::{now, rare, timeout_at};
+use baton_host::{TcpStream, now, rare, sleep, timeout_at};
 use baton_model::LifeId;
 use baton_pgwire::encode::{self, Authentication};
-use baton_pgwire::{Connection, NoSession, Startup, Tls};
+use baton_pgwire::{Connection, NoSession, Pass, Startup, Tls};
 use baton_sql::{CancelKey, is_for_replication};
 use baton_values::{SqlError, SqlState, sql_error};
 use bytes::Bytes;
+use futures::future::{Either, select};
 
 use crate::Shared;
 use crate::clients::this_task;
@@ -21,6 +24,8 @@ use crate::link::{Link, error_field, not_a_node};
 use crate::nodes::{Node, Place};
 use crate::session::{Event, Session};
 
+/// Well within a stranger's fair time.
+const EXCUSE_PERIOD: Duration = Duration::from_millis(500);
 /// SCRAM asks two.
 const MOST_QUESTIONS: usize = 2;
 
@@ -61,7 +66,28 @@ impl From<io::Error> for Failure {
     }
 }
 
+/// The time for which no node takes sessions is not held against the client.
 pub async fn relay(
+    shared: &Shared,
+    client: &mut Connection,
+    (socket, pass): (&TcpStream, &mut Pass),
+    startup: Startup,
+) -> Result<(Admitted, Place), NoSession> {
+    let excuse = async {
+        loop {
+            sleep(EXCUSE_PERIOD).await;
+            if !shared.nodes.has_open() {
+                pass.excuse(socket);
+            }
+        }
+    };
+    match select(pin!(try_nodes(shared, client, socket.peer_addr(), startup)), pin!(excuse)).await {
+        Either::Left((outcome, _)) => outcome,
+        Either::Right((never, _)) => never,
+    }
+}
+
+async fn try_nodes(
     shared: &Shared,
     client: &mut Connection,
     address: SocketAddr,

@@ -176,7 +176,11 @@ impl Nodes {
     }
 
     pub fn is_open(&self, life: LifeId) -> bool {
-        self.known.lock().nodes.iter().any(|node| node.life == life && node.is_willing())
+        self.known
+            .lock()
+            .nodes
+            .iter()
+            .any(|node| node.life == life && node.is_willing() && node.is_in_reach())
     }
 
     pub fn has_open(&self) -> bool {
@@ -230,7 +234,10 @@ impl Nodes {
         let waker = this_task().await;
         let choose = || {
             let Known { nodes, shares, .. } = &mut *self.known.lock();
-            let willing = Vec::from_iter((0..nodes.len()).filter(|&at| nodes[at].is_willing()));
+            let mut willing = Vec::from_iter((0..nodes.len()).filter(|&at| nodes[at].is_willing()));
+            if nodes.iter().any(|it| it.is_heard() && it.is_in_reach()) {
+                willing.retain(|&at| nodes[at].is_in_reach());
+            }
             let loads = Vec::from_iter(willing.iter().map(|&at| nodes[at].load(shares)));
             let wished = loads.iter().position(|it| Some(it.0) == wish);
             let best = willing[wished.or_else(|| shares::emptiest(shares, &loads))?];
@@ -273,7 +280,8 @@ impl Known {
         self.nodes.iter().for_each(|node| node.surplus.store(0, Relaxed));
         // A host that rests for a moment keeps its sessions.
         let is_host = |node: &Node| self.shares.hosts.contains(&node.life) && node.is_heard();
-        let willing = Vec::from_iter(self.nodes.iter().filter(|it| it.is_willing() || is_host(it)));
+        let willing = self.nodes.iter().filter(|it| it.is_willing() || is_host(it));
+        let willing = Vec::from_iter(willing.filter(|it| it.is_in_reach()));
         let loads = Vec::from_iter(willing.iter().map(|node| node.load(&self.shares)));
         let surpluses = shares::surpluses(&self.shares, &loads);
         // A host takes in no more than one node may send.
@@ -330,6 +338,11 @@ impl Node {
     fn is_heard(&self) -> bool {
         // The count rises to 1 in every round, until the node is next heard.
         self.is_open() && self.silent_rounds.load(Relaxed) <= 2
+    }
+
+    /// A node's beats may still come when it takes no new connection.
+    fn is_in_reach(&self) -> bool {
+        !self.trunks.are_out_of_reach()
     }
 
     fn is_willing(&self) -> bool {

@@ -3,7 +3,9 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
+use baton_host::Keepalive;
 use baton_pgwire::Connection;
 use futures::future::select;
 use tokio::io::{AsyncWriteExt, copy_bidirectional_with_sizes};
@@ -15,6 +17,14 @@ use crate::nodes::Place;
 /// A consumer sends little but its status.
 const UPSTREAM_BYTES: usize = 4 << 10;
 const DOWNSTREAM_BYTES: usize = 64 << 10;
+
+/// A session's default. The node's own setting reaches only its connection to the proxy.
+pub const KEEPALIVE: Keepalive = Keepalive {
+    idle: Duration::from_secs(15),
+    interval: Duration::from_secs(5),
+    count: 3,
+    user_timeout: None,
+};
 
 pub async fn relay(shared: &Shared, client: Connection, mut link: Link, place: Place) {
     let (mut client, early) = client.into_stream();

@@ -4,13 +4,13 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_continuity::{Blob, Claim, FromProxy, Hello};
-use baton_host::{Instant, now, rare, timeout};
+use baton_host::{Instant, Silence, Task, TcpStream, now, rare, timeout};
 use baton_membership::Congestion;
-use baton_pgwire::{Certificate, Pacer, Trunk, is_dead_alone, is_silent_alone};
+use baton_pgwire::{Certificate, LOOK, Pacer, Trunk, is_dead_alone, is_silent_alone};
 use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -39,6 +39,8 @@ pub struct Trunks {
     /// A bit for each trunk, which is set if a session has been within a transaction since its last ping.
     hurried: Arc<AtomicU64>,
     beats: Arc<Mutex<Beats>>,
+    /// A new trunk has had no answer, and not all have been made since.
+    is_out_of_reach: AtomicBool,
 }
 
 /// The latest run of a node's beats that has had no long gap. They come on a connection of their own.
@@ -104,6 +106,10 @@ impl Trunks {
         !self.slots.wait().await.is_empty()
     }
 
+    pub fn are_out_of_reach(&self) -> bool {
+        self.is_out_of_reach.load(Relaxed)
+    }
+
     pub fn are_lacking(&self) -> bool {
         self.slots.get().is_some_and(Vec::is_empty)
     }
@@ -146,6 +152,20 @@ impl Slot {
         line.as_ref().map(|line| (line.trunk.clone(), line.is_verified))
     }
 
+    async fn sound_in_time(
+        &self,
+        shared: &Shared,
+        node: &Node,
+        worker: usize,
+    ) -> io::Result<(Arc<Trunk>, bool)> {
+        let made =
+            async { timeout(PATIENCE, self.sound_or_new(shared, node, worker)).await? }.await;
+        if made.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::TimedOut) {
+            node.trunks.is_out_of_reach.store(true, Relaxed);
+        }
+        made
+    }
+
     async fn sound_or_new(
         &self,
         shared: &Shared,
@@ -178,19 +198,21 @@ pub async fn open(shared: &Shared, node: &Node) -> io::Result<Link> {
     let slot = slot.expect("each worker has one");
     let (trunk, is_verified) = match slot.sound(shared) {
         Some(sound) => sound,
-        None => timeout(PATIENCE, Box::pin(slot.sound_or_new(shared, node, worker))).await??,
+        None => Box::pin(slot.sound_in_time(shared, node, worker)).await?,
     };
-    let channel = trunk.open().ok_or_else(|| io::Error::other("its trunk has ended"))?;
-    Ok(Link::on_trunk(channel, is_verified))
+    let (channel, ride) =
+        trunk.open_with_ride().ok_or_else(|| io::Error::other("its trunk has ended"))?;
+    Ok(Link::on_trunk(channel, Some(ride), is_verified))
 }
 
 /// Makes all of a node's trunks, so that the sessions of a lost node need wait for no handshake.
 pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
     for (worker, slots) in node.trunks.slots.wait().await.iter().enumerate() {
         for slot in node.trunks.in_use(slots) {
-            timeout(PATIENCE, slot.sound_or_new(shared, node, worker)).await??;
+            slot.sound_in_time(shared, node, worker).await?;
         }
     }
+    node.trunks.is_out_of_reach.store(false, Relaxed);
     Ok(())
 }
 
@@ -230,6 +252,11 @@ fn may_stay(trunk: &Trunk, ignored: Duration, beats: &Mutex<Beats>) -> bool {
     if !ignored.is_zero() && is_dead_alone(silence, heard) {
         rare!("proxy: a trunk alone is dead");
         return false;
+    } else if !ignored.is_zero() && is_dead_alone(silence.min(heard), heard) {
+        // A cut has healed, and TCP has backed off. The others may yet keep their transactions.
+        rare!("proxy: a trunk lags behind a healed cut");
+        trunk.retire();
+        trunk.close_waiting();
     } else if silence >= OVERDUE && is_silent_alone(silence, heard) {
         // A few lost keepalives must not decide.
         trunk.ping();
@@ -240,6 +267,24 @@ fn may_stay(trunk: &Trunk, ignored: Duration, beats: &Mutex<Beats>) -> bool {
         trunk.close_unanswered();
     }
     ignored < LONGEST_IGNORED
+}
+
+/// Ends a session's own connection by the rules of a trunk, for as long as the task is kept.
+pub fn mind_own(node: &Node, socket: TcpStream) -> Task<()> {
+    let beats = node.trunks.beats.clone();
+    socket.hasten_keepalive(true);
+    baton_host::spawn_task(async move {
+        let (mut ignored, mut is_dead) = (Duration::ZERO, false);
+        while !is_dead && ignored < LONGEST_IGNORED {
+            baton_host::sleep(LOOK).await;
+            let Silence { lasted, is_ignoring } = socket.silence();
+            ignored = if is_ignoring { ignored + LOOK } else { Duration::ZERO };
+            let heard = beats.lock().time_heard(now());
+            is_dead = is_ignoring && is_dead_alone(lasted.max(ignored).min(heard), heard);
+        }
+        socket.reset_on_close(true);
+        socket.close();
+    })
 }
 
 /// Paces a trunk as nodes pace their links, unless it carries transactions that are sent step by step.

@@ -114,7 +114,7 @@ async fn keep_stocked(shared: &Shared, node: &Node) {
         // A new view starts this anew, so that spares are not made in the midst of a recovery.
         sleep(4 * ROUND).await;
         let restocked = match node.trunks.are_offered().await {
-            true if shared.targets.len() == 0 => Ok(()),
+            true if shared.targets.len() == 0 && !node.trunks.are_out_of_reach() => Ok(()),
             true => trunks::restock(shared, node).await,
             false => spares::restock(shared, node).await,
         };

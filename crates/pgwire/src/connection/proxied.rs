@@ -221,10 +221,14 @@ impl Connection {
         self.proxied().is_handed_over = true;
     }
 
-    /// Tells the proxy whether the session is over, and closes.
-    pub(crate) async fn part_from_proxy(mut self) {
+    /// Tells the proxy whether the session is over, and closes. A node that `is_leaving` first waits for the
+    /// proxy to do so, since that gives up on what has yet to arrive once the node has left.
+    pub(crate) async fn part_from_proxy(mut self, is_leaving: bool) {
         if self.proxied().is_handed_over {
             let _gone_either_way = poll_fn(|cx| Poll::Ready(self.push_interjection(cx))).await;
+            if is_leaving {
+                self.linger().await;
+            }
             return;
         }
         if let Some(error) = self.complaint.take().filter(|_| !self.is_broken_off) {

@@ -31,6 +31,8 @@ pub struct Trunked {
     pub uses_tls: bool,
     /// The `tls-server-end-point` of its own certificate.
     pub shown: Option<Digest>,
+    /// It has level 4. So it takes keepalives as frames, and its cancels are for seats on this node alone.
+    pub is_fourth: bool,
 }
 
 /// Has each channel of this connection served as a connection is.
@@ -44,6 +46,7 @@ pub fn accept(
     let (stream, early) = connection.into_stream();
     let (tls, loans) = (caller.uses_tls.then_some(stream), login.loans.clone());
     let (trunk, intake) = Trunk::new(socket.clone(), (tls, early), loans, None);
+    trunk.sends_keepalives.store(caller.is_fourth, std::sync::atomic::Ordering::Relaxed);
     socket.set_keepalive(KEEPALIVE);
     let pass = pass.for_trunk(socket, caller);
     let (standing, limit) = (Arc::downgrade(&pass), login.reception.login_timeout());

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use baton_continuity::{Blob, Frame};
 use baton_host::platform::Stream;
-use baton_host::{Silence, rare};
+use baton_host::{Keepalive, Silence, TcpStream, rare};
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
 
@@ -24,6 +25,10 @@ const LOAN_TERM: Duration = Duration::from_secs(1);
 /// Its user's hold on a channel, which closes on drop.
 pub struct Handle(pub Arc<Channel>);
 
+/// What a proxy needs of a channel besides its bytes.
+#[derive(Clone)]
+pub struct Ride(pub(super) Arc<Channel>);
+
 pub struct Channel {
     number: u64,
     trunk: Arc<Trunk>,
@@ -36,6 +41,11 @@ struct State {
     outflow: Outflow,
     unread: VecDeque<u8>,
     has_heard: bool,
+    /// No data has come since the last was written.
+    is_unanswered: bool,
+    /// On a proxy: the session's client, and the keepalive that the node has last asked for.
+    client: Option<TcpStream>,
+    keepalive: Option<Keepalive>,
     /// No more will come.
     has_ended: bool,
     /// No more may be written.
@@ -58,6 +68,9 @@ impl Channel {
             outflow: Outflow::default(),
             unread: VecDeque::new(),
             has_heard: false,
+            is_unanswered: false,
+            client: None,
+            keepalive: None,
             has_ended: false,
             has_finished: false,
             is_closed: false,
@@ -72,6 +85,10 @@ impl Channel {
         self.state.lock().has_heard
     }
 
+    pub fn is_unanswered(&self) -> bool {
+        self.state.lock().is_unanswered
+    }
+
     /// Takes a frame for this channel, other than one that opens or closes it.
     pub fn hear(self: &Arc<Self>, frame: Frame<'_>) -> Result<(), Breach> {
         let state = &mut *self.state.lock();
@@ -81,6 +98,7 @@ impl Channel {
             Frame::Data(_, Blob(bytes)) if !state.has_ended => {
                 state.inflow.receive(bytes.len())?;
                 state.unread.extend(bytes);
+                state.is_unanswered = false;
                 wake(&mut state.reader);
             }
             Frame::Credit { read, loan, .. } => {
@@ -89,6 +107,10 @@ impl Channel {
                 if loan > 0 && !std::mem::replace(&mut state.is_repaying, true) {
                     baton_host::spawn(repay(Arc::downgrade(self)));
                 }
+            }
+            Frame::Keepalive(_, keepalive) => {
+                state.keepalive = Some(keepalive);
+                state.client.iter().for_each(|it| it.set_keepalive(keepalive));
             }
             Frame::Starved(_) => state.inflow.hear_of_hunger(),
             Frame::Repay(_, bytes) => state.inflow.take_back(bytes as usize)?,
@@ -112,7 +134,7 @@ impl Channel {
     /// Ends both directions, and says whether it was open. What has arrived can still be read.
     pub fn end(&self) -> bool {
         let state = &mut *self.state.lock();
-        (state.has_ended, state.has_finished) = (true, true);
+        (state.has_ended, state.has_finished, state.client) = (true, true, None);
         wake(&mut state.reader);
         wake(&mut state.writer);
         !std::mem::replace(&mut state.is_closed, true)
@@ -123,6 +145,20 @@ impl Channel {
             self.trunk.send(&Frame::Close(self.number));
             self.trunk.forget(self.number);
         }
+    }
+}
+
+impl Ride {
+    /// Gives this connection the keepalives that the node asks for.
+    pub fn carry(&self, client: &TcpStream) {
+        let mut state = self.0.state.lock();
+        state.keepalive.into_iter().for_each(|it| client.set_keepalive(it));
+        state.client = (!state.is_closed).then(|| client.clone());
+    }
+
+    /// Another channel, which gets through just if this one does. `None` if their trunk is retired.
+    pub fn open_beside(&self) -> Option<TcpStream> {
+        self.0.trunk.open()
     }
 }
 
@@ -178,6 +214,7 @@ impl Stream for Handle {
         for part in bytes[..count].chunks(DATA_BYTES) {
             trunk.send(&Frame::Data(*number, Blob(part)));
         }
+        state.is_unanswered = true;
         trunk.note_write(count);
         Ok(count)
     }
@@ -199,6 +236,13 @@ impl Stream for Handle {
         if !std::mem::replace(&mut state.has_finished, true) {
             self.0.trunk.send(&Frame::Finish(self.0.number));
             wake(&mut state.writer);
+        }
+    }
+
+    fn set_keepalive(&self, keepalive: Keepalive) {
+        let Channel { number, trunk, .. } = &*self.0;
+        if trunk.sends_keepalives.load(Relaxed) {
+            trunk.send(&Frame::Keepalive(*number, keepalive));
         }
     }
 

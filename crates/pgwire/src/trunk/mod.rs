@@ -23,6 +23,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Notify;
 
 pub(crate) use self::accept::{Trunked, accept};
+pub use self::channel::Ride;
 use self::channel::{Channel, Handle};
 use self::credit::Breach;
 pub use self::credit::Loans;
@@ -41,7 +42,7 @@ const BACKLOG_BYTES: usize = 256 << 10;
 const LONGEST_PACE: Duration = Duration::from_millis(10);
 /// An answer to a ping may take a packet, so there are this many writes between two.
 const WRITES_A_PING: usize = 16;
-const LOOK: Duration = Duration::from_millis(500);
+pub const LOOK: Duration = Duration::from_millis(500);
 /// By then TCP has tried about five times, and the sessions can still be elsewhere within 5 s.
 const LONGEST_SILENT_ALONE: Duration = Duration::from_millis(3750);
 
@@ -68,6 +69,8 @@ pub struct Trunk {
     channels: Mutex<Channels>,
     emptied: Notify,
     is_hastened: AtomicBool,
+    /// Only a node's end does, to a proxy of level 4.
+    sends_keepalives: AtomicBool,
     /// Only the proxy's end has them.
     pings: Option<Mutex<Pings>>,
 }
@@ -110,24 +113,38 @@ impl Trunk {
         let pings = pacer.map(|pacer| {
             Mutex::new(Pings { pacer, last: now() - BEAT, is_unanswered: false, writes_to_go: 0 })
         });
-        let (channels, emptied, is_hastened) = Default::default();
-        let trunk = Self { socket, sender, pace, loans, channels, emptied, is_hastened, pings };
+        let (channels, emptied, is_hastened, sends_keepalives) = Default::default();
+        let trunk = Self {
+            socket,
+            sender,
+            pace,
+            loans,
+            channels,
+            emptied,
+            is_hastened,
+            sends_keepalives,
+            pings,
+        };
         (Arc::new(trunk), intake)
     }
 
     /// For a proxy. `None` if the trunk is retired or has ended.
     pub fn open(self: &Arc<Self>) -> Option<TcpStream> {
+        self.open_with_ride().map(|(channel, _)| channel)
+    }
+
+    pub fn open_with_ride(self: &Arc<Self>) -> Option<(TcpStream, Ride)> {
         let mut channels = self.channels.lock();
         let number = Some(channels.next).filter(|_| !channels.is_retired)?;
         self.send(&Frame::Open(number));
         Some(self.add(&mut channels, number))
     }
 
-    fn add(self: &Arc<Self>, channels: &mut Channels, number: u64) -> TcpStream {
+    fn add(self: &Arc<Self>, channels: &mut Channels, number: u64) -> (TcpStream, Ride) {
         let channel = Channel::new(number, self);
         channels.open.insert(number, channel.clone());
         channels.next = number + 1;
-        TcpStream::carried(Handle(channel))
+        (TcpStream::carried(Handle(channel.clone())), Ride(channel))
     }
 
     pub fn channels(&self) -> usize {
@@ -187,8 +204,17 @@ impl Trunk {
 
     /// Closes the channels on which nothing has come yet.
     pub fn close_unanswered(&self) {
+        self.close_those(|it| !it.has_heard());
+    }
+
+    /// Closes those on which nothing has come since they were last written to.
+    pub fn close_waiting(&self) {
+        self.close_those(Channel::is_unanswered);
+    }
+
+    fn close_those(&self, is_meant: impl Fn(&Channel) -> bool) {
         let all = Vec::from_iter(self.channels.lock().open.values().cloned());
-        all.iter().filter(|it| !it.has_heard()).for_each(|it| it.close());
+        all.iter().filter(|it| is_meant(it)).for_each(|it| it.close());
     }
 
     /// Reads until the trunk ends, and gives `accept` each channel that the other end opens. All channels
@@ -241,7 +267,7 @@ impl Trunk {
             (Frame::Open(number), None)
                 if (self.channels.lock().next..u64::MAX).contains(&number) =>
             {
-                let channel = self.add(&mut self.channels.lock(), number);
+                let (channel, _) = self.add(&mut self.channels.lock(), number);
                 accept(channel);
             }
             (Frame::Ping(pace), None) => {
@@ -253,11 +279,14 @@ impl Trunk {
                 self.pace.set(pacer(last.elapsed()));
                 *is_unanswered = false;
             }
-            (Frame::Open(_) | Frame::Ping(_) | Frame::Pong, _) => return Err(Breach),
+            (Frame::Open(_) | Frame::Ping(_) | Frame::Pong, _) | (Frame::Keepalive(..), None) => {
+                return Err(Breach);
+            }
             (Frame::Close(number), _) => drop(self.forget(number).map(|it| it.end())),
             (
                 Frame::Data(number, _)
                 | Frame::Credit { channel: number, .. }
+                | Frame::Keepalive(number, _)
                 | Frame::Starved(number)
                 | Frame::Repay(number, _)
                 | Frame::Finish(number),

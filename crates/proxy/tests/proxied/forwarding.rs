@@ -58,13 +58,12 @@ async fn depart_and_die(stage: &Stage, request: fn(&str) -> Vec<u8>, expected: &
     client.ask(&request(call)).await;
     client.ask(&request(call)).await;
     client.say("SET app.invoice = 1").await;
-    let before = times_reached("errand: it commits");
-    client.send(&request(call)).await;
-    while times_reached("errand: it commits") == before {
-        baton_host::sleep(std::time::Duration::from_micros(5)).await;
-    }
-    node.kill();
-    assert_eq!(client.replies().await, expected);
+    baton_simhost::on_mark(move |mark| {
+        if mark == "errand: it commits" && node.is_running() {
+            node.kill();
+        }
+    });
+    assert_eq!(client.ask(&request(call)).await, expected);
     assert_eq!(stage.invoices().await, "1");
     assert_eq!(answers_from_receipts(), 1);
     assert_eq!(times_reached("errand: it departs for a row that was not foreseen"), 1);

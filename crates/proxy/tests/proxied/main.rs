@@ -4,6 +4,7 @@ mod audit;
 mod belongings;
 mod between;
 mod cancels;
+mod channels;
 mod copies;
 mod domains;
 mod exchanges;

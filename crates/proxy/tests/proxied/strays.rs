@@ -212,7 +212,7 @@ fn nor_one_that_is_recalled_from_a_node_that_is_slow_to_answer() {
 }
 
 impl Stage {
-    async fn client_with_key(&self) -> (Raw, Vec<u8>) {
+    pub async fn client_with_key(&self) -> (Raw, Vec<u8>) {
         let mut client = self.call().await;
         client.send(&crate::raw::startup("baton")).await;
         client.authenticate(PASSWORD, None).await.unwrap();

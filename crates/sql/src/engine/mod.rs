@@ -89,6 +89,8 @@ pub enum Pressure {
 pub struct Engine {
     config: Config,
     service: Mutex<Option<Arc<Service>>>,
+    /// It has a receiver for each connection of a proxy's session.
+    partings: tokio::sync::watch::Sender<()>,
     pub(crate) draining: OnceLock<Drain>,
     pub(crate) sessions: Arc<Registry>,
     pub memory: MemoryPool,
@@ -142,6 +144,7 @@ impl Engine {
             config,
             service: Mutex::default(),
             draining: OnceLock::new(),
+            partings: Default::default(),
             audit_log: OnceLock::new(),
             converters: Converters::new(),
             waits: Arc::default(),
@@ -214,12 +217,24 @@ impl Engine {
     pub async fn drain(&self, grace: Duration) -> bool {
         self.draining.get_or_init(|| Drain::begin(grace));
         self.sessions.signal_all(Signal::Drain);
+        let deadline = baton_host::now() + grace;
         let in_time = baton_host::timeout(grace, self.sessions.emptied()).await.is_ok();
         if !in_time {
             self.sessions.signal_all(Signal::Release);
             let _ = baton_host::timeout(TERMINATION_TIME, self.sessions.emptied()).await;
         }
+        let _or_lost = baton_host::timeout_at(deadline, self.partings.closed()).await;
         in_time
+    }
+
+    /// A drain lasts, within its grace, until this is dropped.
+    pub fn delay_exit(&self) -> impl Sized + use<> {
+        self.partings.subscribe()
+    }
+
+    /// Cancels the statement of the session that has its seat on this node under this key.
+    pub fn cancel_seat(&self, key: CancelKey) {
+        self.sessions.cancel_seat(key);
     }
 
     /// What to check a login against. `None` if there is no such role or it has no password.

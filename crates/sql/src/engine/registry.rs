@@ -382,6 +382,14 @@ impl Registry {
         !found.is_empty()
     }
 
+    /// The same, for the key of its seat alone.
+    pub fn cancel_seat(&self, key: CancelKey) {
+        self.find(key.pid)
+            .iter()
+            .filter(|it| it.key.secret == key.secret)
+            .for_each(|it| it.cancel());
+    }
+
     /// Says of the sessions with these connections whether their proxy is silent.
     pub fn note_cut_off(&self, is_among: impl Fn(u64) -> bool, is_cut_off: bool) {
         for session in self.all() {

@@ -1,6 +1,8 @@
 //! The task of one client: it carries bytes between a [`Session`] and its two connections, and finds
 //! it a new node when it needs one.
 
+mod parting;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,7 +26,7 @@ use crate::login::{self, Admitted, LoggedIn};
 use crate::nodes::Place;
 use crate::pipe::Pipe;
 use crate::plain;
-use crate::resets::{self, Next};
+use crate::seating::Seating;
 use crate::session::{Ending, Event, Session};
 use crate::spares::{Opened, open_any, was_stuck};
 
@@ -42,16 +44,10 @@ const GRACE: Duration = Duration::from_secs(1);
 /// A client that hangs up after waiting this long is probed this often, so that its node hears sooner if it has gone.
 const GIVING_UP: Duration = Duration::from_millis(100);
 const PARTING_PROBE_INTERVAL: Duration = Duration::from_millis(20);
-/// How long after its last reply a stopping proxy waits at least for a client to show that it has read that.
-const PARTING_SILENCE: Duration = Duration::from_millis(500);
-/// No more is read from a dismissed client once so much is waiting.
-const PARTING_BYTES: usize = 1 << 10;
 /// How long a free session's client goes unread while its node gives it back, with a new ticket if it needs one.
 const FAREWELL_TIME: Duration = Duration::from_millis(250);
 /// How long a node's connection stays open behind the news that its client is gone.
 const ARRIVAL_TIME: Duration = Duration::from_millis(50);
-/// How long a client has to take its last replies.
-const PARTING_TIME: Duration = Duration::from_secs(30);
 
 struct Relay<'s> {
     shared: &'s Shared,
@@ -70,6 +66,8 @@ struct Relay<'s> {
     parting_probe: Option<Sleep>,
     /// Since when the client has been waiting for some node to take its session.
     held_since: Option<Instant>,
+    seating: Seating,
+    unseated_since: Option<Instant>,
     /// The move for which its node has been asked to give it back.
     recalled_for: Option<Option<LifeId>>,
     /// The session is free to move, and waits for its node to let it go. The client is not read at first.
@@ -104,7 +102,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         Arrival::Startup(startup) => {
             let visit = shared.clients.enter().await;
             pass.await_turn(client, || Pressure::Low).await?;
-            let logged_in = login::relay(&shared, client, socket.peer_addr(), startup).await?;
+            let logged_in = login::relay(&shared, client, (&socket, pass), startup).await?;
             pass.take_seat()?;
             client.flush().await?;
             Ok((logged_in, visit))
@@ -119,18 +117,24 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
     let Some((client, ((logged_in, place), visit))) = arrived else { return };
     let LoggedIn { mut session, link, key, keepalive, .. } = match logged_in {
         Admitted::Session(logged_in) => *logged_in,
-        Admitted::Plain(link) => return Box::pin(plain::relay(&shared, client, link, place)).await,
+        Admitted::Plain(link) => {
+            socket.set_keepalive(plain::KEEPALIVE);
+            return Box::pin(plain::relay(&shared, client, link, place)).await;
+        }
     };
     // It is asked for now, so that it also holds if this process is killed during a commit.
     socket.reset_on_close(!planted!("proxy-dies-in-good-order"));
     keepalive.into_iter().for_each(|keepalive| socket.set_keepalive(keepalive));
     let (client, early) = client.into_stream();
     session.receive_requests(&{ early }, now());
-    let (client, listing) = (Pipe::new(client), shared.targets.add(key, &place.node));
+    let seating = Seating::new(&link, &place.node, &socket);
+    let listing = shared.targets.add(key, &place.node, seating.ride.clone());
     let mut relay = Relay {
         shared: &shared,
         session,
-        client,
+        client: Pipe::new(client),
+        seating,
+        unseated_since: None,
         socket,
         key,
         listing,
@@ -210,6 +214,8 @@ impl Relay<'_> {
     fn depart(&mut self, departure: Departure, place: Option<Place>) -> Result<Search, Ending> {
         let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
         self.listing.unseat();
+        self.seating = Seating::default();
+        self.unseated_since.get_or_insert_with(now);
         (self.recalled_for, self.farewell) = (None, None);
         match departure {
             Departure::Dismissed => Err(Ending::Close),
@@ -261,6 +267,11 @@ impl Relay<'_> {
                 return Poll::Ready(departure);
             }
             let has_asked = self.receive_requests(cx);
+            if let Some(deadline) = self.seating_deadline()
+                && self.seating.is_past(cx, deadline)
+            {
+                return Poll::Ready(Departure::Over(Ending::Reset));
+            }
             // Without its echo, what the new node has been sent commits nothing.
             if self.client.has_ended && self.session.may_rerun() {
                 return Poll::Ready(Departure::Over(Ending::Reset));
@@ -284,6 +295,15 @@ impl Relay<'_> {
         }
         let _pending = pin!(baton_host::yield_now()).poll(cx);
         Poll::Pending
+    }
+
+    /// Until when a node may take to seat the session. A trunk gives it a channel with no word from that node.
+    fn seating_deadline(&mut self) -> Option<Instant> {
+        let since = self.unseated_since?;
+        match self.session.is_waiting() {
+            true => Some(*self.held_since.get_or_insert_with(now) + self.shared.hold_time),
+            false => self.session.is_tied().then(|| since + TIED_PATIENCE),
+        }
     }
 
     /// Or else the session would be listed and counted for a while, as one between two nodes.
@@ -320,7 +340,8 @@ impl Relay<'_> {
                     let nodes = &self.shared.nodes;
                     nodes.correct(place, life, cx.waker());
                     self.session.settle_loss(|lost| nodes.has_ended(lost));
-                    self.listing.seat(&place.node, key);
+                    self.listing.seat(&place.node, self.seating.ride.clone(), key);
+                    self.unseated_since = None;
                     (self.held_since, self.database) = (None, place.node.database);
                 }
                 Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
@@ -451,11 +472,11 @@ impl Relay<'_> {
             self.while_idle(pin!(turn)).await?;
         }
         let mut search = pin!(open_any(shared, wish, goes_apart));
-        let found = match self.session.is_tied() {
-            true => timeout(TIED_PATIENCE, self.while_idle(&mut search))
+        let found = match self.seating_deadline() {
+            Some(deadline) => timeout_at(deadline, self.while_idle(&mut search))
                 .await
                 .or(Err(Departure::Over(Ending::Reset)))?,
-            false => self.while_idle(&mut search).await,
+            None => self.while_idle(&mut search).await,
         };
         let (place, opened) = match found? {
             Some(found) => found,
@@ -464,6 +485,7 @@ impl Relay<'_> {
         self.heed_cancel();
         self.session.resume(&opened.proof, now());
         self.has_reset_to_seat = false;
+        self.seating = Seating::new(&opened.link, &place.node, &self.socket);
         Ok((place, Pipe::new(opened.link.stream)))
     }
 
@@ -504,83 +526,5 @@ impl Relay<'_> {
         // Nothing runs again for a client that has given up, and may be paying by other means.
         let given_up = self.client.has_ended.then_some(Departure::Over(Ending::Reset));
         self.ending().or(given_up).map_or(Ok(()), Err)
-    }
-
-    /// Waits for a while after the last reply, until what the client has sent since is enough.
-    /// Some drivers drop a reply that has the end right behind it, and report a failure.
-    async fn await_last_words(&mut self, is_enough: fn(&Session, &[u8]) -> bool) {
-        let mut words = self.last_words.take().unwrap_or_default();
-        if let Some(answered_at) = self.session.answered_at()
-            && let Some(drain) = self.shared.clients.drain()
-        {
-            let deadline = drain.end_of_reading(answered_at).max(answered_at + PARTING_SILENCE);
-            let arrival = poll_fn(|cx| {
-                self.send_replies(cx);
-                while !is_enough(&self.session, &words)
-                    && words.len() < PARTING_BYTES
-                    && !self.client.has_ended
-                {
-                    if !self.client.receive(cx, PARTING_BYTES, |bytes| words.extend(bytes)) {
-                        return Poll::Pending;
-                    }
-                }
-                Poll::Ready(())
-            });
-            let _or_silence = timeout_at(deadline, arrival).await;
-        }
-        self.last_words = Some(words);
-    }
-
-    /// Takes one more exchange from a dismissed client if that only resets its session, as a leaving node
-    /// does. A pool sends it within the call that has just committed, and would report that as failed.
-    async fn take_reset(&mut self) -> bool {
-        // No node would take it, and its client must stop relying on its locks.
-        if self.session.is_tied() && !self.session.is_seated() {
-            return false;
-        }
-        self.last_words.get_or_insert_default().splice(..0, self.session.take_back_unsent());
-        self.await_last_words(|it, words| resets::judge(it, words) != Next::Incomplete).await;
-        let words = self.last_words.get_or_insert_default();
-        match resets::judge(&self.session, words) {
-            Next::Reset(size) => {
-                self.session.receive_requests(words.drain(..size).as_slice(), now())
-            }
-            Next::Preparation => {
-                self.session.receive_requests(words, now());
-                self.last_words = None;
-            }
-            Next::Other | Next::Incomplete => return false,
-        }
-        true
-    }
-
-    async fn part(mut self, ending: Ending) -> Session {
-        let flush = poll_fn(|cx| {
-            while self.send_replies(cx) {}
-            let is_done = self.session.for_client().is_empty() && !self.client.needs_flush;
-            if is_done { Poll::Ready(()) } else { Poll::Pending }
-        });
-        if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
-            return self.session;
-        }
-        if matches!(self.ending(), Some(Departure::Dismissed)) {
-            self.await_last_words(|_, words| !words.is_empty()).await;
-        }
-        let client = Connection::new(self.client.stream);
-        match ending {
-            Ending::Close => {
-                self.socket.reset_on_close(false);
-                client.linger().await;
-            }
-            Ending::Reset if self.client.has_ended => {}
-            Ending::Reset => {
-                self.shared.counts.resets.add(1);
-                // A probe in the middle of a row would pass for the rest of it.
-                if self.session.is_between_replies() {
-                    client.await_path(&self.socket).await;
-                }
-            }
-        }
-        self.session
     }
 }
