@@ -14,8 +14,8 @@ waited for a round.
 notes. After a loss the room gets 5 s to come before the next. If no round can be made, a dropped tree waits only if an unsealed addition
 names it.
 
-**Test:** `a_full_block_server_costs_no_slot` and `a_full_disk_costs_only_the_slowest_slot_whichever_node_meets_it` in
-`crates/sql/tests/sessions/feed_losses.rs`, and `a_dropped_table_is_freed_during_a_stall_unless_an_addition_needs_it` in
-`crates/sim/tests/stories/feed_damage.rs`.
+**Test:** `a_full_block_server_costs_no_slot`, `changes_that_do_not_fit_into_the_stream_cost_the_slot` and
+`a_full_disk_costs_only_the_slowest_slot_whichever_node_meets_it` in `crates/sql/tests/sessions/feed_losses.rs`, and
+`a_dropped_table_is_freed_during_a_stall_unless_an_addition_needs_it` in `crates/sim/tests/stories/feed_damage.rs`.
 
 **Cost:** Each further slot that must go keeps the disk full for 5 s, where it was 1 s.

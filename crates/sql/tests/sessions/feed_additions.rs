@@ -7,11 +7,6 @@ use baton_host::sleep;
 use crate::feed::{drain, published};
 use crate::harness::*;
 
-#[path = "feed_erasing.rs"]
-mod feed_erasing;
-#[path = "feed_losses.rs"]
-mod feed_losses;
-
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, n numeric(9, 2) NOT NULL, name text);
     INSERT INTO t VALUES (1, 0, 'a'), (2, 0, 'b'); ALTER TABLE t ALTER n SET (reservable = true)";
 

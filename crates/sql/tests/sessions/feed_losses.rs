@@ -225,3 +225,48 @@ fn long_notes_make_no_long_round() {
         assert!(baton_simhost::times_reached("feed: a round leaves notes to the next") >= 6);
     });
 }
+
+#[test]
+fn a_busy_life_gets_the_room_that_idle_ones_leave_in_a_round() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let config = || Config { round_bytes: 8 << 10, ..Config::default() };
+        let nodes = join_all((1..=8).map(|id| cluster.start_node_with(id, config()))).await;
+        let mut session = nodes[0].connect().await;
+        publish_documents(&mut session).await;
+        let insert = "INSERT INTO documents VALUES (repeat('x', 150)::bytea)";
+        for node in &nodes {
+            node.connect().await.run(insert).await;
+        }
+        let mut writers = join_all((0..60).map(|_| nodes[0].connect())).await;
+        for writer in &mut writers {
+            writer.run(&format!("BEGIN; {insert}")).await;
+        }
+        join_all(writers.iter_mut().map(|writer| writer.run("COMMIT"))).await;
+        assert_eq!(drain(&nodes[0]).await.matches("+documents").count(), 68);
+        // An eighth of a round holds one of them.
+        let rounds = baton_simhost::times_reached("feed: a round leaves notes to the next");
+        assert!((1..20).contains(&rounds), "{rounds} rounds");
+    });
+}
+
+#[test]
+fn changes_that_do_not_fit_into_the_stream_cost_the_slot() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::with_large_journal();
+        let node = cluster.start_node(1).await;
+        let (mut session, mut other) = (node.connect().await, node.connect().await);
+        publish_documents(&mut session).await;
+        session.run(&format!("BEGIN; {}", load("documents", 600))).await;
+        other.run("CHECKPOINT").await;
+        // Storage gives the room of old logs back.
+        sleep(Duration::from_secs(10)).await;
+        cluster.storage().disk().set_room(Some(8 << 20));
+        fill_with_logs(&mut other).await;
+        session.run("COMMIT").await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(session.ask(STATUS).await, "lost, SELECT 1");
+        // None of them has got there.
+        assert!(position(&mut session).await.0 < (1 << 24) + (1 << 20));
+    });
+}

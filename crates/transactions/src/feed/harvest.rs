@@ -16,6 +16,7 @@ use crate::{Database, Error, Isolation, Result};
 
 /// An answer keeps its link from other messages while it is sent.
 const MOST_ANSWER_BYTES: usize = 4 << 20;
+const MOST_TOP_UPS: usize = 4;
 
 /// Asks for the notes in a tree that committed after one time, and by another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,6 +46,10 @@ impl Harvest {
     }
 }
 
+fn size(note: &Note) -> usize {
+    2 * size_of::<Note>() + note.length() as usize
+}
+
 impl NodeState {
     /// What these lives have committed in a span of time, or in as much of its start as a round has room for.
     pub(super) async fn harvest(
@@ -53,14 +58,30 @@ impl NodeState {
         (after, until): (Timestamp, Timestamp),
     ) -> Result<Harvest> {
         let most_bytes = MOST_ANSWER_BYTES.min(self.config.round_bytes / trees.len().max(1));
-        let shares = trees.iter().map(|&(life, tree)| async move {
+        let ask = async |&(life, tree): &(LifeId, Tree), after, most_bytes| {
             let reaping = Reaping { tree, after, until, most_bytes };
             match self.ask_other(life, |number| Message::Reap(number, reaping)).await? {
                 Some(Answer::Harvest(share)) => Ok(share),
                 _ => self.reap(reaping).await,
             }
-        });
-        let shares = try_join_all(shares).await?;
+        };
+        let mut shares = try_join_all(trees.iter().map(|it| ask(it, after, most_bytes))).await?;
+        // The round ends where the first share does. If a few lives do all the work, that leaves most of its room empty.
+        let enough = MOST_ANSWER_BYTES.min(self.config.round_bytes) / 2;
+        for _ in 0..MOST_TOP_UPS {
+            let first = shares.iter().enumerate().min_by_key(|(_, share)| share.until);
+            let Some((index, end)) = first.map(|(index, share)| (index, share.until)) else {
+                break;
+            };
+            let kept = shares.iter().flat_map(|share| share.notes.range(..=end));
+            if end == until || kept.map(|(_, note)| size(note)).sum::<usize>() >= enough {
+                break;
+            }
+            rare!("feed: a busy life's share of a round is topped up");
+            let more = ask(&trees[index], end, enough).await?;
+            shares[index].until = more.until;
+            shares[index].notes.extend(more.notes);
+        }
         let mut all = Harvest::empty(shares.iter().map(|it| it.until).fold(until, Ord::min));
         for note in shares.into_iter().flat_map(|it| it.notes.into_values()) {
             if note.committed <= all.until {
@@ -91,8 +112,7 @@ impl NodeState {
         self.until_open().await;
         let Reaping { tree, after, until, most_bytes } = reaping;
         let (statement, mut harvest) = (self.own_statement(), Harvest::empty(until));
-        // Pieces take no memory here, but they take the round's time, in which others wait for the head.
-        let (size, mut bytes) = (|note: &Note| 2 * size_of::<Note>() + note.length() as usize, 0);
+        let mut bytes = 0;
         let mut covers = note::covers(&statement, tree, until);
         while let Some(entry) = covers.next().await? {
             let committed = entry.committed.ok_or_else(note::malformed)?;
@@ -110,6 +130,14 @@ impl NodeState {
                 (bytes, harvest.until) = (bytes - size(&note), Timestamp(last.0 - 1));
             }
             statement.transaction().connection().pace().await?;
+        }
+        // The sealer would otherwise fetch the pieces' leaves one note after another, and take them from their writer.
+        for note in harvest.notes.values_mut().filter(|_| bytes <= most_bytes) {
+            match note.take_in_pieces(&statement).await {
+                // Whoever needs the pieces meets it too, and a search for additions may not.
+                Err(Error::Damaged(_)) => break,
+                outcome => outcome?,
+            }
         }
         // A commit whose time has been forgotten shows a later one. By rule 21 of the architecture, a reader as of
         // the last round is refused if any of these notes could be such a one.

@@ -151,6 +151,24 @@ impl Note {
         self.cover.stored + self.end.len() as u64
     }
 
+    /// Makes all of it its end.
+    pub async fn take_in_pieces(&mut self, statement: &Statement) -> Result<()> {
+        if self.cover.stored == 0 {
+            return Ok(());
+        }
+        let mut pieces = pieces(statement, self.tree, self.xid, 0);
+        let mut whole = Vec::with_capacity(self.length() as usize);
+        while let Some(piece) = Box::pin(pieces.next()).await? {
+            whole.extend_from_slice(piece.value);
+        }
+        if whole.len() as u64 != self.cover.stored {
+            return Err(malformed());
+        }
+        whole.extend_from_slice(&self.end);
+        (self.cover.stored, self.end) = (0, whole.into());
+        Ok(())
+    }
+
     pub fn parts(&self, statement: &Statement) -> Parts {
         let pieces = (self.cover.stored > 0).then(|| pieces(statement, self.tree, self.xid, 0));
         Parts { pieces, end: Some(self.end.clone()), unread: Bytes::new(), plain: 0 }

@@ -132,8 +132,10 @@ impl NodeState {
         life: LifeId,
         wanted: Vec<PastRow>,
     ) -> Result<Vec<Bytes>> {
-        match self.ask_other(life, |number| Message::PastRows(number, wanted.clone())).await? {
-            Some(Answer::Rows(rows)) if rows.len() == wanted.len() => Ok(rows),
+        match self.ask_other(life, |number| Message::PastRows(number, wanted.clone())).await {
+            Ok(Some(Answer::Rows(rows))) if rows.len() == wanted.len() => Ok(rows),
+            // A node of 0.9.0 says that of a table that has taken another's name, too.
+            Err(error) if error != Error::SnapshotTooOld => Err(error),
             _ => self.read_past_rows(wanted).await,
         }
     }
