@@ -273,8 +273,6 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
     for is_by_check in [true, false] {
         let scenario = Scenario { cache_blocks: 256, ..Scenario::story(Stack::Sql, 1, 0) };
         tell_once(scenario, async move |stage| {
-            // A new life stocks its version blocks only once it knows the horizon.
-            millis(200).await;
             fill(stage, 0, "t", 1).await;
             let update = async |text: &str, times| {
                 for _ in 0..times {
@@ -285,7 +283,8 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
             let begin = Query::new("BEGIN ISOLATION LEVEL REPEATABLE READ");
             old.query(&begin, &[]).await.unwrap();
             old.query(&select, &[]).await.unwrap();
-            update("former", 8).await;
+            // Fewer may all stay in the leaf.
+            update("former", 24).await;
             fill(stage, 0, "evictor", 3000).await;
             let stored = flushed(stage).await;
             let is_victim = |block: &&Stored| block.id.0 >= 1 << 56 && block.has("former");
