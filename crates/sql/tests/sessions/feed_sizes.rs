@@ -68,3 +68,14 @@ fn publications_are_not_read_again_for_each_of_their_tables() {
         assert_eq!(drain(&node).await, "{ t0(*id) +t0:1 t599(*id) +t599:2 }");
     });
 }
+
+#[test]
+fn a_list_of_actions_is_short() {
+    with_session(async |session| {
+        for (length, answer) in [(1000, "ERROR:  54000"), (100, "CREATE PUBLICATION")] {
+            let actions = list(length, ",", |_| "insert".into());
+            let sql = format!("CREATE PUBLICATION p WITH (publish = '{actions}')");
+            assert_eq!(session.ask(&sql).await, answer);
+        }
+    });
+}

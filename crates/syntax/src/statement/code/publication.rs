@@ -45,6 +45,11 @@ impl PublicationCommand {
 }
 
 fn actions(list: &str) -> Result<Actions> {
+    const MAX_BYTES: usize = 1024;
+    if list.len() > MAX_BYTES {
+        let message = format!("publication option \"publish\" may have at most {MAX_BYTES} bytes");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
     let words = list.split(',').map(str::trim).filter(|_| !list.trim().is_empty());
     let action = |word: &str| {
         Actions::from_name(&word.to_ascii_uppercase()).ok_or_else(|| {
