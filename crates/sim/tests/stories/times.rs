@@ -165,3 +165,31 @@ fn a_damaged_block_does_not_set_the_time_back() {
         stage.mend(0).await.unwrap();
     });
 }
+
+/// The second slot's blocks can't be read, and so are not known to be lost. Only the first node starts.
+#[test]
+fn a_stored_time_that_cannot_be_read_holds_a_start_up_only_for_a_while() {
+    tell(Stack::Sql, 2, async |stage| {
+        for node in 0..2 {
+            ask(stage, node, &format!("CREATE TABLE entry_{node} AS SELECT 1")).await;
+            ask(stage, node, "CHECKPOINT").await;
+        }
+        flush_staging(stage).await;
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+        for (file, at) in disk.written_pieces("/data/blocks".as_ref(), size) {
+            let id = u64::from_le_bytes(disk.read_part(&file, at + 8..at + 16).try_into().unwrap());
+            if [1, 65].contains(&id.wrapping_sub(1 << 56)) {
+                disk.spoil_sector(&file, at);
+            }
+        }
+        stage.start_storage();
+        stage.start_node(0);
+        millis(15_000).await;
+        assert!(disk.failed_reads() > 0);
+        assert_eq!(within(5000, ask(stage, 0, "TABLE entry_0")).await, "1");
+        disk.mend_sectors();
+        stage.heal();
+        stage.whole().await;
+    });
+}

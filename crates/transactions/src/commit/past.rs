@@ -27,6 +27,8 @@ const MAX_SETBACK: Duration = Duration::from_secs(3600);
 /// How long a block that can't be read is left alone, while the other can be, and while neither can.
 const REST: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(1);
+/// How often a start tries for a time that it can't read. `baton check` needs a node, so it can't wait for ever.
+const TRIES: u32 = 10;
 const READS_AT_ONCE: usize = 8;
 
 /// They borrow the addresses of life 0, which never lives. Releases up to 0.9 use only the first.
@@ -70,8 +72,9 @@ async fn recall_slot(node: &NodeState, slot: Slot) -> Result<()> {
     Ok(())
 }
 
-/// Zero if the slot has none, or has lost it for good.
+/// Zero if the slot has none, or it is not to be had.
 async fn stored_time(cache: &Cache, slot: Slot) -> Result<Time> {
+    let mut tries = 1..;
     loop {
         let (mut stored, mut has_lost_one, mut unread) = (Time(0), false, None);
         for id in addresses(slot) {
@@ -87,11 +90,11 @@ async fn stored_time(cache: &Cache, slot: Slot) -> Result<Time> {
         }
         if stored > Time(0) {
             return Ok(stored);
-        } else if let Some(cause) = unread {
+        } else if let Some(cause) = unread.as_ref().filter(|_| tries.next() < Some(TRIES)) {
             tracing::warn!(cause, "waiting for a block with the time of the last commits");
             baton_host::sleep(RETRY).await;
             continue;
-        } else if has_lost_one {
+        } else if has_lost_one || unread.is_some() {
             tracing::error!(
                 "the time of a node's last commits is lost, so now() goes back if storage's clocks have"
             );
