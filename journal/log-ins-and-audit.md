@@ -15,6 +15,8 @@ A node could not tell a proxy from a client that says it is one, so a client's a
 The proxy shows it only on connections for log-ins. An RSA signature for each resumed session would lengthen a failover. The rules are a file and not a table,
 so an operator who has locked everybody out can mend them, and nothing waits for a level.
 
+A listed proxy's key still opens every `cert` role. The proxy could pass on the client's chain, but a chain is public, and the client's proof of its key holds only for its own connection. To bind a proxy to some roles would take a new option.
+
 ## The brake
 
 A sleep after a wrong password stops nobody: a guesser hangs up when no quick success comes, or opens more connections. A lock on the account lets anybody lock it.
@@ -22,6 +24,9 @@ So a wrong password adds a debt, and no password is looked at while that is too 
 A right password forgives nothing, or a busy application would clear the debt of a guesser beside it. Debts are kept in 65,536 places by a keyed hash, so a flood of names can't push one out.
 
 All clients of an unlisted proxy share its address, and a guesser among them would slow the rest. Their claimed addresses can't be the key, since those can be made up. So a claimed address gets a debt of its own only once it has logged in.
+
+To spare every address that has lately succeeded would let a guesser there try without limit, since a log-in can't be judged without telling its sender. So what is spared is a kind of log-in: its address, startup parameters and certificate.
+Each kind that has succeeded has its own debt, and together they get four wrong passwords a second. Those who look just like the guesser, as when half of a pool has an old password, wait in order of arrival.
 
 ## The audit log
 

@@ -159,9 +159,10 @@ impl Login {
         if demand.password {
             let (user, claimed) = (&applicant.user, client.map(|it| it.ip()));
             let verifier = credentials.verifier.unwrap_or(self.decoy(user).await?);
-            let account = self.brake.account(user, applicant.address, claimed);
-            self.authenticate(connection, (user, account), &verifier, end_point.as_deref(), nonce)
-                .await?;
+            let looks = (&startup.parameters, startup.shown.as_deref().map(AsRef::<[u8]>::as_ref));
+            let account = self.brake.account(user, (applicant.address, claimed), looks);
+            let signature = prove(connection, &verifier, end_point.as_deref(), nonce).await?;
+            self.judge(connection, (user, account), signature, pass).await?;
             proved = Some(verifier);
         }
         pass.take_seat()?;
@@ -199,32 +200,21 @@ impl Login {
     }
 
     /// An unknown user goes through the same steps as a wrong password, and gets the same error.
-    async fn authenticate(
+    async fn judge(
         &self,
         connection: &mut Connection,
         (user, account): (&str, Account),
-        verifier: &ScramVerifier,
-        end_point: Option<&[u8]>,
-        nonce: [u8; 18],
-    ) -> Result<(), NoSession> {
-        let mechanisms = scram::mechanisms(end_point.is_some());
-        let mut first = ask(connection, Authentication::Sasl, mechanisms).await?;
-        let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
-        first.end()?;
-
-        let exchange = scram::Exchange::begin(verifier, end_point, &mechanism, &message, &nonce)?;
-        let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
-        if !self.brake.allows(account).await {
+        signature: Option<Vec<u8>>,
+        pass: &mut Pass,
+    ) -> Result<(), SqlError> {
+        // In a storm, one who waits here must not keep others from their turn.
+        if !self.brake.judge(account, signature.is_some(), || pass.end_turn()).await {
             let message = format!("too many wrong passwords for user \"{user}\" from this address");
-            return Err(
-                SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message).into()
-            );
+            return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message));
         }
-        let signature = exchange.finish(&last.0)?;
-        self.brake.note(account, signature.is_some());
         let Some(signature) = signature else {
             let error = format!("password authentication failed for user \"{user}\"");
-            return Err(SqlError::new(SqlState::INVALID_PASSWORD, error).into());
+            return Err(SqlError::new(SqlState::INVALID_PASSWORD, error));
         };
         encode::authentication(&mut connection.output, Authentication::SaslFinal, &signature);
         Ok(())
@@ -237,6 +227,23 @@ impl Login {
         let salt = hmac::sign(&key, user.as_bytes()).as_ref()[..16].to_vec();
         Ok(ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] })
     }
+}
+
+/// Runs the exchange but for its last word. Gives our signature if the password is right.
+async fn prove(
+    connection: &mut Connection,
+    verifier: &ScramVerifier,
+    end_point: Option<&[u8]>,
+    nonce: [u8; 18],
+) -> Result<Option<Vec<u8>>, NoSession> {
+    let mechanisms = scram::mechanisms(end_point.is_some());
+    let mut first = ask(connection, Authentication::Sasl, mechanisms).await?;
+    let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
+    first.end()?;
+
+    let exchange = scram::Exchange::begin(verifier, end_point, &mechanism, &message, &nonce)?;
+    let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
+    Ok(exchange.finish(&last.0)?)
 }
 
 /// `behind` is the client of a caller that says that it is a proxy.

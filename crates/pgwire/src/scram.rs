@@ -106,7 +106,8 @@ impl<'v> Exchange<'v> {
         let signature = sign(stored_key, &signed);
         client_key.iter_mut().zip(signature.as_ref()).for_each(|(byte, mask)| *byte ^= mask);
         let is_right = digest::digest(&digest::SHA256, &client_key).as_ref().ct_eq(stored_key);
-        let answer = || format!("v={}", BASE64.encode(sign(server_key, &signed))).into_bytes();
-        Ok(bool::from(is_right).then(answer))
+        // It is made for a wrong password too, so that the time tells nothing before the brake allows.
+        let answer = format!("v={}", BASE64.encode(sign(server_key, &signed))).into_bytes();
+        Ok(bool::from(is_right).then_some(answer))
     }
 }

@@ -4,6 +4,7 @@ mod admission;
 mod authorities;
 mod driver;
 mod fuzz;
+mod guesses;
 mod login;
 mod messages;
 mod pki;

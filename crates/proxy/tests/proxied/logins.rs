@@ -152,12 +152,15 @@ fn a_roles_limit_counts_its_sessions_on_all_nodes_and_lets_them_move() {
 #[test]
 fn a_crowd_of_wrong_passwords_is_cut_short_and_locks_no_account() {
     tell(async |stage| {
+        let began = baton_host::now();
         let guesses = (0..200).map(|_| async { try_as(stage, "baton", "?").await.1 });
         let outcomes = futures::future::join_all(guesses).await;
         let count = |code| outcomes.iter().filter(|it| *it == code).count();
         let (judged, refused) = (count("E(28P01)"), count("E(28000)"));
-        // Each of three nodes looks at ten at once, and then at one a second.
-        assert!(judged + refused == 200 && (10..50).contains(&judged), "{judged}, {refused}");
+        // Each of three nodes looks at ten at once, and then at one a second, for up to 30 s.
+        let seconds = began.elapsed().as_secs() as usize + 1;
+        assert!(judged + refused == 200 && seconds <= 32, "{judged}, {refused} in {seconds} s");
+        assert!((10..=3 * (10 + seconds)).contains(&judged), "{judged} in {seconds} s");
         assert_eq!(try_as(stage, "baton", PASSWORD).await.1, "in");
     });
 }
