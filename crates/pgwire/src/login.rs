@@ -135,7 +135,8 @@ impl Login {
             }
         };
         attempt.borrow_mut().client = client;
-        let applicant = applicant(&mut startup, peer, client.filter(|_| proxy.is_some()));
+        let applicant =
+            applicant(&mut startup, &self.proxies, peer, client.filter(|_| proxy.is_some()));
         startup.negotiate(connection);
         let (applicant, uses_tls) = (applicant?, startup.certificate.is_some());
         let is_plain = startup.parameters.extract_if(.., |(name, _)| name == PLAIN).count() > 0;
@@ -249,10 +250,18 @@ async fn prove(
 /// `behind` is the client of a caller that says that it is a proxy.
 fn applicant(
     startup: &mut Startup,
+    proxies: &ProxyCertificates,
     peer: SocketAddr,
     behind: Option<SocketAddr>,
 ) -> Result<Applicant, SqlError> {
-    let (address, tls) = match (behind, startup.take_word_on_tls()) {
+    let word = startup.take_word_on_tls();
+    let is_valid = || startup.shown.as_deref().is_some_and(|it| proxies.has_valid(it.as_ref()));
+    let (address, tls) = match (behind, word) {
+        // Its word on the address still counts, or a rule that rejects that address would lapse.
+        (Some(client), Some(Shown::Certified(_))) if startup.is_listed_proxy && !is_valid() => (
+            client.ip(),
+            Some(Shown::Doubted("the proxy's own has expired, or is not valid yet".into())),
+        ),
         (Some(client), word) if startup.is_listed_proxy => (client.ip(), word),
         // The certificate of a proxy is none of its clients'.
         (Some(_), word) => {

@@ -15,6 +15,7 @@ use tokio_rustls::rustls::server::NoServerSessionStorage;
 use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{self, ServerConfig};
 use tokio_rustls::server::TlsStream;
+use x509_parser::prelude::{FromDer, Validity, X509Certificate};
 
 use crate::LineError;
 use crate::authorities::AnyCaller;
@@ -37,7 +38,13 @@ pub struct Certificate {
 /// The certificates of the proxies to which clients may bind their passwords, and whose word the log-in
 /// rules take. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct ProxyCertificates(Arc<RwLock<Vec<digest::Digest>>>);
+pub struct ProxyCertificates(Arc<RwLock<Vec<Listed>>>);
+
+#[derive(Debug)]
+struct Listed {
+    end_point: digest::Digest,
+    dates: Validity,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -115,13 +122,22 @@ impl ProxyCertificates {
     /// Lists just the certificates in this text from now on.
     pub fn set(&self, pem: &[u8]) -> Result<(), LineError> {
         let fault = "a proxy is listed by a certificate that is signed with RSA (PKCS #1) or ECDSA over SHA-2";
-        let end_point = |it: &Section| end_point_of(&it.der).ok_or_else(|| it.fault(fault));
-        *self.0.write() = sections(pem)?.iter().map(end_point).collect::<Result<_, _>>()?;
+        let read = |der: &[u8]| {
+            let dates = X509Certificate::from_der(der).ok()?.1.validity().clone();
+            Some(Listed { end_point: end_point_of(der)?, dates })
+        };
+        let listed = |it: &Section| read(&it.der).ok_or_else(|| it.fault(fault));
+        *self.0.write() = sections(pem)?.iter().map(listed).collect::<Result<_, _>>()?;
         Ok(())
     }
 
     pub(crate) fn has(&self, end_point: &[u8]) -> bool {
-        self.0.read().iter().any(|listed| listed.as_ref() == end_point)
+        self.0.read().iter().any(|it| it.end_point.as_ref() == end_point)
+    }
+
+    /// Whether it is listed, and within its dates.
+    pub(crate) fn has_valid(&self, end_point: &[u8]) -> bool {
+        self.0.read().iter().any(|it| it.end_point.as_ref() == end_point && it.dates.is_valid())
     }
 }
 

@@ -8,7 +8,7 @@ use baton_pgwire::{Config, LoginRules, Tls};
 use baton_sql::{AuditEntry, AuditLog};
 use parking_lot::Mutex;
 
-use crate::pki::encrypted;
+use crate::pki::{Party, encrypted, expired};
 use crate::raw::{Raw, opening, query, startup, word};
 use crate::{server, with_server};
 
@@ -120,6 +120,24 @@ fn an_unlisted_proxys_word_on_tls_can_only_add_demands() {
                 };
                 assert_eq!(word(kind, &body), expected, "{rule}, and {said:?}");
             }
+        }
+    });
+}
+
+#[test]
+fn a_listed_proxy_vouches_for_no_certificate_once_its_own_has_expired() {
+    let proxies = [Party::new("sound", None, |_| {}), Party::new("retired", None, expired)];
+    let config = Config { tls: Some(Tls::self_signed().unwrap()), ..Config::default() };
+    config.proxies.set(format!("{}{}", proxies[0].pem, proxies[1].pem).as_bytes()).unwrap();
+    config.rules.set("hostssl all all 10.0.0.1/32 cert").unwrap();
+    with_server(config, async move |address| {
+        let (key, client) = (PublicKey([0; 32]), Some(([10, 0, 0, 1], 1).into()));
+        let hello = Hello::LogIn { key, has_voucher: false, client, end_point: None };
+        let parameters = format!("user\0baton\0{OPTION}\0{hello}\0_pq_.baton_tls\0=baton\0\0");
+        for (own, ending) in proxies.iter().zip(["Z(I)", "E(28000) closed"]) {
+            let mut proxy = encrypted(address, Some(&own.showing(&[]))).await;
+            let replies = proxy.ask(&opening(3 << 16, parameters.as_bytes())).await;
+            assert!(replies.ends_with(ending), "{replies}");
         }
     });
 }
