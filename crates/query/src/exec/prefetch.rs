@@ -3,10 +3,11 @@
 //! statements wait for blocks.
 
 use std::cell::OnceCell;
+use std::time::Duration;
 
 use baton_catalog::{Index, Table, key_prefix};
 use baton_transactions::{Access, Route, Statement, Tenancy, Tree, Usage, Wait};
-use baton_values::Value;
+use baton_values::{FIRST_USER_OID, Type, Value, meter};
 use smallvec::SmallVec;
 
 use super::eval::Inputs;
@@ -15,6 +16,32 @@ use crate::{Environment, Prepared};
 
 /// A longer list of keys is left to its scan.
 const MAX_LISTED: usize = 8;
+/// A larger value is no key, and no part of one.
+const MAX_BYTES: usize = 4096;
+/// Of the constants, parameters and operations in a key's expression.
+const MAX_TERMS: usize = 32;
+/// No more keys are guessed in a turn that has computed much, and has lasted this long.
+const LONGEST_GUESSING: Duration = Duration::from_millis(20);
+/// The operators and functions that may be computed for a guess. Each is quick on small values, whatever
+/// they are, and its result is hardly larger than they are.
+const MODEST: &[&str] = &[
+    "+",
+    "-",
+    "*",
+    "/",
+    "%",
+    "||",
+    "abs",
+    "mod",
+    "lower",
+    "upper",
+    "btrim",
+    "md5",
+    "now",
+    "current_date",
+    "localtimestamp",
+    "date_trunc",
+];
 
 type Prefix = SmallVec<[Value; 2]>;
 type Places<'p> = SmallVec<[Place<'p>; 2]>;
@@ -198,15 +225,56 @@ fn destination<'p>(
     Some(&insert.rules.partitions[by.route(&value(&insert.values[by.column])?)?].row.table)
 }
 
-/// Computes the expressions that follow from the parameters alone.
+/// A domain's rules may call any function, and leave the value as it is.
+fn without_rules(expr: &Expr) -> &Expr {
+    match &expr.kind {
+        Kind::Apply(Op::Constrain(_), args) => without_rules(&args[0]),
+        _ => expr,
+    }
+}
+
+/// Whether an expression follows from the parameters alone, by at most so many more modest `terms`.
+fn is_guessable(expr: &Expr, parameters: &[Value], terms: &mut usize) -> bool {
+    let is_small = |value: &Value| match value {
+        Value::Array(array) if array.items.len() > MAX_BYTES / size_of::<Value>() => false,
+        Value::Jsonb(_) => false,
+        _ => !value.is_bulky() || value.memory_size() <= MAX_BYTES,
+    };
+    let (op, args) = match &expr.kind {
+        Kind::Apply(op, args) => (op, args),
+        Kind::Param(at) => return parameters.get(*at).is_some_and(is_small),
+        Kind::Subject | Kind::Element => return true,
+        _ => return expr.as_constant().is_some_and(is_small),
+    };
+    let is_modest = match op {
+        Op::Call(function) => MODEST.contains(&function.name),
+        // The labels of an enum are the session's business.
+        Op::Cast(_) => args[0].ty.oid() < FIRST_USER_OID && args[0].ty != Type::Record,
+        Op::Read(_) | Op::Fit(..) | Op::Compare(_) | Op::Case | Op::Coalesce | Op::With => true,
+        Op::Greatest | Op::Least | Op::Array | Op::Field(_) | Op::Subscript => true,
+        Op::And | Op::Or | Op::Not | Op::IsNull | Op::Is(_) => true,
+        _ => false,
+    };
+    is_modest
+        && terms.checked_sub(args.len()).map(|left| *terms = left).is_some()
+        && args.iter().all(|arg| is_guessable(arg, parameters, terms))
+}
+
+/// Computes the expressions that are [guessable](is_guessable). The statement may never run with these
+/// parameters, since a routine may refuse them first. So this must cost little, whatever they are.
 fn known_values<'e>(
     env: &'e dyn Environment,
     parameters: &'e [Value],
 ) -> impl Fn(&Expr) -> Option<Value> {
     let inputs = Inputs::new(env, &[], parameters, &[]);
     move |expr: &Expr| {
-        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
-        is_known.then(|| inputs.eval_now(expr).ok()).flatten().filter(|value| !value.is_null())
+        let is_late = meter::is_turn_long() && meter::turn_length() > LONGEST_GUESSING;
+        let expr = without_rules(expr);
+        (!is_late && is_guessable(expr, parameters, &mut { MAX_TERMS })).then_some(())?;
+        let value = inputs.eval_now(expr).ok()?;
+        let bytes = value.memory_size();
+        meter::spend_bytes(bytes);
+        (bytes <= MAX_BYTES && !value.is_null()).then_some(value)
     }
 }
 

@@ -8,11 +8,12 @@
 //!
 //! It is only a hint, and no user's code runs to make it. A wrong one costs a fetch or a short wait.
 
+use std::iter::repeat;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use baton_query::Shape;
-use baton_values::Value;
+use baton_values::{Type, Value};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -73,8 +74,6 @@ struct Sources {
     /// One of these has, unless there are none.
     among: Vec<Path>,
     streak: u32,
-    /// The last one. Statements that share a footprint may have values of other kinds in the same places.
-    example: Value,
 }
 
 impl Sample {
@@ -121,7 +120,9 @@ impl Footprint {
         let mut foreseen = Vec::<Foreseen>::new();
         for step in self.steps.lock().iter().filter(|step| step.is_usual()) {
             for way in 0..step.parameters.iter().map(Guess::ways).max().unwrap_or(1) {
-                let values = Vec::from_iter(step.parameters.iter().map(|it| it.value(outer, way)));
+                let types = step.plan.prepared.parameters().iter().chain(repeat(&Type::Void));
+                let typed = step.parameters.iter().zip(types);
+                let values = Vec::from_iter(typed.map(|(it, ty)| it.value(outer, way, *ty)));
                 let is_same = |it: &Foreseen| Arc::ptr_eq(&it.0, &step.plan) && it.1 == values;
                 if foreseen.len() < 2 * MAX_STEPS && !foreseen.iter().any(is_same) {
                     foreseen.push((step.plan.clone(), values));
@@ -185,18 +186,23 @@ impl Guess {
         }
     }
 
-    fn value(&self, outer: &[Value], way: usize) -> Value {
-        let each = |parts: &[Self]| parts.iter().map(|it| it.value(outer, way)).collect();
+    fn value(&self, outer: &[Value], way: usize, ty: Type) -> Value {
         match self {
-            Self::Row(shape, fields) => Value::record(shape.clone(), each(fields)),
-            Self::Array { whole, .. } if let array @ Value::Array(_) = whole.value(outer, way) => {
+            Self::Row(shape, fields) => {
+                let fields = fields.iter().zip(&**shape).map(|(it, of)| it.value(outer, way, of.1));
+                Value::record(shape.clone(), fields.collect())
+            }
+            Self::Array { whole, .. }
+                if let array @ Value::Array(_) = whole.value(outer, way, ty) =>
+            {
                 array
             }
             // Sorted items each take one way, so that together they have all.
             Self::Array { items, .. } => {
-                Value::array((way..).zip(items).map(|(way, it)| it.value(outer, way)).collect())
+                let ty = ty.element().unwrap_or(Type::Void);
+                Value::array((way..).zip(items).map(|(way, it)| it.value(outer, way, ty)).collect())
             }
-            Self::Value(sources) => sources.value(outer, way),
+            Self::Value(sources) => sources.value(outer, way, ty),
         }
     }
 }
@@ -207,7 +213,6 @@ impl Sources {
         let holders = parts.iter().filter(|(_, part)| *part == value);
         let mut holders = Vec::from_iter(holders.map(|(path, _)| path.clone()));
         holders.truncate(MAX_LISTED);
-        let example = value.clone();
         if let Some(Self { mut always, constant, mut among, streak, .. }) = earlier {
             always.retain(|path| holders.contains(path));
             if holders.is_empty() || among.is_empty() {
@@ -219,16 +224,10 @@ impl Sources {
             }
             let constant = constant.filter(|constant| constant == value);
             if !always.is_empty() || !among.is_empty() || constant.is_some() {
-                return Self { always, constant, among, streak: streak.saturating_add(1), example };
+                return Self { always, constant, among, streak: streak.saturating_add(1) };
             }
         }
-        Self {
-            among: holders.clone(),
-            always: holders,
-            constant: Some(value.clone()),
-            streak: 1,
-            example,
-        }
+        Self { among: holders.clone(), always: holders, constant: Some(value.clone()), streak: 1 }
     }
 
     fn is_convincing(&self) -> bool {
@@ -239,25 +238,44 @@ impl Sources {
         self.always.is_empty() && self.constant.is_none()
     }
 
-    fn value(&self, outer: &[Value], way: usize) -> Value {
+    fn value(&self, outer: &[Value], way: usize, ty: Type) -> Value {
         let path = match self.always.first() {
             _ if !self.is_convincing() => return Value::Null,
             Some(path) => path,
             None if self.is_ambiguous() => &self.among[way % self.among.len()],
             None => return self.constant.clone().into(),
         };
-        follow(outer, path).filter(|it| is_of_kind(it, &self.example)).cloned().into()
+        follow(outer, path).filter(|it| may_be_key(it) && is_of_type(it, ty)).cloned().into()
     }
 }
 
-/// For an example that [may be a key](may_be_key).
-fn is_of_kind(value: &Value, example: &Value) -> bool {
-    std::mem::discriminant(value) == std::mem::discriminant(example)
-        && parts_of(value).len() <= MAX_LISTED
-        && parts_of(value).iter().all(|item| is_of_kind(item, &parts_of(example)[0]))
+/// Whether a value of any type is surely a valid one of `ty`. Types share the variants of [`Value`], and the
+/// routine has not converted or checked this one yet, so a text may be no JSON, or a number out of range.
+fn is_of_type(value: &Value, ty: Type) -> bool {
+    match (value, ty) {
+        (Value::Int(number), Type::Int2) => i16::try_from(*number).is_ok(),
+        (Value::Int(number), Type::Int4) => i32::try_from(*number).is_ok(),
+        (Value::Int(number), Type::Oid) => u32::try_from(*number).is_ok(),
+        (Value::Array(array), Type::Array(_)) => {
+            ty.element().is_some_and(|ty| array.items.iter().all(|it| is_of_type(it, ty)))
+        }
+        (Value::Int(_), Type::Int8)
+        | (Value::Bool(_), Type::Bool)
+        | (Value::Float(_), Type::Float8)
+        | (Value::Numeric(_), Type::Numeric)
+        | (Value::Text(_), Type::Text | Type::Varchar)
+        | (Value::Bpchar(_), Type::Bpchar)
+        | (Value::Bytea(_), Type::Bytea)
+        | (Value::Uuid(_), Type::Uuid)
+        | (Value::Date(_), Type::Date)
+        | (Value::Time(_), Type::Time)
+        | (Value::Timestamp(_), Type::Timestamp | Type::Timestamptz)
+        | (Value::Interval(_), Type::Interval)
+        | (Value::Enum(_), Type::Enum(_)) => true,
+        _ => false,
+    }
 }
 
-/// Two such values are equal only if they are of one kind, so one can always stand for the other.
 fn may_be_key(value: &Value) -> bool {
     match value {
         Value::Array(array) => {
@@ -317,7 +335,9 @@ mod tests {
             Some(Guess::revised(earlier, &derive(a, b), &parts))
         };
         let guess = [[1, 2], [4, 3], [5, 6], [8, 7]].into_iter().fold(None, learn).unwrap();
-        (0..guess.ways()).map(|way| guess.value(outer, way)).collect()
+        let is_array = matches!(derive(0, 0), Value::Array(_));
+        let ty = if is_array { Type::Int4.array().unwrap() } else { Type::Int4 };
+        (0..guess.ways()).map(|way| guess.value(outer, way, ty)).collect()
     }
 
     #[test]
@@ -332,5 +352,6 @@ mod tests {
     #[test]
     fn a_value_of_another_kind_is_not_taken_for_the_key() {
         assert_eq!(guesses(|a, _| a.into(), &["ten".into()]), [Value::Null]);
+        assert_eq!(guesses(|a, _| a.into(), &ints(&[1 << 40])), [Value::Null]);
     }
 }
