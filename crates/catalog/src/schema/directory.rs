@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use baton_values::{Ctype, EnumType, Oid};
 
+use super::indexed::{Indexed, Keyed};
 use super::{Acl, Database, Domain, FIRST_DATABASE, Predefined, Privileges, Role, SUPERUSER};
 use crate::{PG_TEMP, Temporary};
 
@@ -16,15 +17,15 @@ pub const INFORMATION_SCHEMA: Oid = 13000;
 /// and the settings are the same in all, and only the first database's records hold them.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Directory {
-    pub schemas: Vec<Schema>,
-    pub enums: Vec<Enum>,
-    pub roles: Vec<Role>,
+    pub schemas: Indexed<Schema>,
+    pub enums: Indexed<Enum>,
+    pub roles: Indexed<Role>,
     pub databases: Vec<Database>,
     /// The one that it is of.
     pub database: Oid,
     /// That of the session which has read it. Its schema is then among the others.
     pub temporary: Option<Temporary>,
-    pub domains: Vec<Domain>,
+    pub domains: Indexed<Domain>,
     pub extensions: Vec<super::Extension>,
     /// In the order of their names, in which they fire.
     pub event_triggers: Vec<super::EventTrigger>,
@@ -64,6 +65,42 @@ pub struct Enum {
     pub comment: Option<String>,
 }
 
+impl Keyed for Schema {
+    type Memo = ();
+
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn full_name(&self) -> (Oid, &str) {
+        (0, &self.name)
+    }
+}
+
+impl Keyed for Enum {
+    type Memo = ();
+
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn full_name(&self) -> (Oid, &str) {
+        (self.schema, &self.definition.name)
+    }
+}
+
+impl Keyed for Domain {
+    type Memo = ();
+
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn full_name(&self) -> (Oid, &str) {
+        (self.schema, &self.name)
+    }
+}
+
 impl Directory {
     /// That of a new cluster, whose one role is a superuser.
     pub fn initial(superuser: &str) -> Self {
@@ -79,8 +116,8 @@ impl Directory {
         ];
         let role = Role { superuser: true, login: true, ..Role::new(SUPERUSER, superuser) };
         Self {
-            schemas: schemas.map(schema).into(),
-            roles: vec![role],
+            schemas: Vec::from(schemas.map(schema)).into(),
+            roles: vec![role].into(),
             databases: Database::initial(Ctype::Utf8),
             database: FIRST_DATABASE,
             ..Self::default()
@@ -107,13 +144,13 @@ impl Directory {
     }
 
     pub fn schema(&self, oid: Oid) -> Option<&Schema> {
-        self.schemas.iter().find(|schema| schema.oid == oid)
+        self.schemas.with_oid(oid)
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Schema> {
         match &self.temporary {
             Some(own) if name == PG_TEMP => self.schema(own.schema),
-            _ => self.schemas.iter().find(|schema| schema.name == name),
+            _ => self.schemas.named(0, name),
         }
     }
 
@@ -123,19 +160,19 @@ impl Directory {
     }
 
     pub fn enum_type(&self, oid: Oid) -> Option<&Enum> {
-        self.enums.iter().find(|item| item.oid == oid)
+        self.enums.with_oid(oid)
     }
 
     pub fn enum_named(&self, schema: Oid, name: &str) -> Option<&Enum> {
-        self.enums.iter().find(|item| item.schema == schema && item.definition.name == name)
+        self.enums.named(schema, name)
     }
 
     pub fn domain(&self, oid: Oid) -> Option<&Domain> {
-        self.domains.iter().find(|domain| domain.oid == oid)
+        self.domains.with_oid(oid)
     }
 
     pub fn domain_named(&self, schema: Oid, name: &str) -> Option<&Domain> {
-        self.domains.iter().find(|domain| domain.schema == schema && domain.name == name)
+        self.domains.named(schema, name)
     }
 
     /// The default settings of a role's sessions. Those that prevail come last.

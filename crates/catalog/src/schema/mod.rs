@@ -6,6 +6,8 @@ mod database;
 mod directory;
 mod event_trigger;
 mod extension;
+mod groups;
+mod indexed;
 mod part;
 mod partition;
 mod policy;

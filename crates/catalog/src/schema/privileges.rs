@@ -1,8 +1,10 @@
 //! Who has been granted what on one object. Its owner always has everything.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use baton_model::HashMap;
 use baton_values::Oid;
+use baton_values::meter::spend;
 
 /// The grantee that stands for every role.
 pub const PUBLIC_ROLE: Oid = 0;
@@ -68,15 +70,33 @@ impl AclItem {
         (self.grantee, self.grantor, self.column) == (other.grantee, other.grantor, other.column)
     }
 
+    fn absorb(&mut self, twin: AclItem) {
+        self.privileges |= twin.privileges;
+        self.options |= twin.options;
+    }
+
     /// An owner has these rights without a grant.
     pub fn is_implied(&self, owner: Oid) -> bool {
         self.is_twin_of(&Self::plain(owner, self.privileges))
     }
 }
 
-/// The grants on an object and on its columns, in order of first grant.
+/// The grants on an object and on each of its columns, in order of first grant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Acl(pub(crate) Vec<AclItem>);
+pub struct Acl {
+    whole: Vec<AclItem>,
+    /// None is empty.
+    columns: BTreeMap<usize, Vec<AclItem>>,
+}
+
+/// No two of the items may be twins.
+impl FromIterator<AclItem> for Acl {
+    fn from_iter<I: IntoIterator<Item = AclItem>>(items: I) -> Self {
+        let mut acl = Self::default();
+        items.into_iter().for_each(|item| acl.list(item.column).push(item));
+        acl
+    }
+}
 
 /// What a role's new objects of one class are granted from the start.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,64 +138,79 @@ impl ObjectClass {
 
 impl Acl {
     pub fn public(privileges: Privileges) -> Self {
-        Self(vec![AclItem::plain(PUBLIC_ROLE, privileges)])
+        Self::from_iter([AclItem::plain(PUBLIC_ROLE, privileges)])
     }
 
     /// The grants on one column, or else those on the whole object.
-    pub fn on(&self, column: Option<usize>) -> impl Iterator<Item = &AclItem> {
-        baton_values::meter::spend(self.0.len() / 16);
-        self.0.iter().filter(move |item| item.column == column)
+    pub fn on(&self, column: Option<usize>) -> std::slice::Iter<'_, AclItem> {
+        let list = column.map_or(Some(&self.whole), |at| self.columns.get(&at));
+        let list = list.map_or(&[][..], Vec::as_slice);
+        spend(list.len());
+        list.iter()
+    }
+
+    /// The grants on all columns.
+    pub fn on_columns(&self) -> impl Iterator<Item = &AclItem> {
+        self.columns.values().inspect(|list| spend(list.len())).flatten()
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = &AclItem> {
+        self.on(None).chain(self.on_columns())
+    }
+
+    /// For a caller that adds an item.
+    fn list(&mut self, column: Option<usize>) -> &mut Vec<AclItem> {
+        column.map_or(&mut self.whole, |at| self.columns.entry(at).or_default())
     }
 
     /// The columns that have grants of their own, in rising order.
     pub fn columns(&self) -> BTreeSet<usize> {
-        self.0.iter().filter_map(|item| item.column).collect()
-    }
-
-    /// What has been granted to this very role, in the items that pass a test of their column.
-    pub(crate) fn given(&self, grantee: Oid, counts: impl Fn(Option<usize>) -> bool) -> AclItem {
-        let items = self.0.iter().filter(|item| item.grantee == grantee && counts(item.column));
-        items.fold(AclItem::plain(grantee, Privileges::empty()), |sum, item| AclItem {
-            privileges: sum.privileges | item.privileges,
-            options: sum.options | item.options,
-            ..sum
-        })
+        self.columns.keys().copied().collect()
     }
 
     /// What has been granted to this very role on the whole object.
     pub fn of(&self, grantee: Oid) -> Privileges {
-        self.given(grantee, |column| column.is_none()).privileges
+        self.on(None).filter(|it| it.grantee == grantee).map(|it| it.privileges).collect()
     }
 
     pub fn names(&self, role: Oid) -> bool {
-        self.0.iter().any(|item| item.grantee == role || item.grantor == Some(role))
+        self.names_any(|it| it == role)
+    }
+
+    /// Whether a grantee or a grantor passes a test.
+    pub fn names_any(&self, test: impl Fn(Oid) -> bool) -> bool {
+        self.items().any(|item| test(item.grantee) || item.grantor.is_some_and(&test))
     }
 
     pub fn grant(&mut self, grantee: Oid, privileges: Privileges) {
         self.add(AclItem::plain(grantee, privileges));
     }
 
+    fn place_of_twin(&self, item: &AclItem) -> Option<usize> {
+        self.on(item.column).position(|it| it.is_twin_of(item))
+    }
+
     pub fn add(&mut self, new: AclItem) {
-        match self.0.iter_mut().find(|item| item.is_twin_of(&new)) {
-            Some(item) => {
-                item.privileges |= new.privileges;
-                item.options |= new.options;
-            }
-            None => self.0.extend((!new.privileges.is_empty()).then_some(new)),
+        match self.place_of_twin(&new) {
+            Some(at) => self.list(new.column)[at].absorb(new),
+            None if new.privileges.is_empty() => {}
+            None => self.list(new.column).push(new),
         }
     }
 
     /// Takes away these privileges with their options, and these options. Returns the options that went.
     pub fn subtract(&mut self, gone: AclItem) -> Privileges {
-        let Some(at) = self.0.iter().position(|item| item.is_twin_of(&gone)) else {
-            return Privileges::empty();
-        };
-        let item = &mut self.0[at];
+        let Some(at) = self.place_of_twin(&gone) else { return Privileges::empty() };
+        let list = self.list(gone.column);
+        let item = &mut list[at];
         let lost = item.options & (gone.privileges | gone.options);
         item.privileges -= gone.privileges;
         item.options -= lost;
         if item.privileges.is_empty() {
-            self.0.remove(at);
+            list.remove(at);
+        }
+        if let Some(column) = gone.column.filter(|_| list.is_empty()) {
+            self.forget_column(column);
         }
         lost
     }
@@ -185,17 +220,24 @@ impl Acl {
     }
 
     pub fn forget_column(&mut self, column: usize) {
-        self.0.retain(|item| item.column != Some(column));
+        self.columns.remove(&column);
     }
 
     /// The new owner takes the old one's place, as a grantor and as a grantee.
     pub fn change_owner(&mut self, owner: &mut Oid, new: Oid) {
         let old = std::mem::replace(owner, new);
-        for mut item in std::mem::take(&mut self.0) {
+        let mut places = HashMap::default();
+        for mut item in std::mem::take(self).items().copied() {
             item.grantor.take_if(|grantor| *grantor == new);
             item.grantee = if item.grantee == old { new } else { item.grantee };
-            if !item.is_implied(new) {
-                self.add(item);
+            if item.is_implied(new) || item.privileges.is_empty() {
+                continue;
+            }
+            let list = self.list(item.column);
+            let at = *places.entry((item.grantee, item.grantor, item.column)).or_insert(list.len());
+            match list.get_mut(at) {
+                Some(twin) => twin.absorb(item),
+                None => list.push(item),
             }
         }
     }

@@ -1,12 +1,13 @@
 //! Roles, and which of them are members of which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use baton_values::{Oid, Result, sql_error};
-use smallvec::SmallVec;
 
 use super::Directory;
+use super::groups::KnownGroups;
+use super::indexed::Keyed;
 
 pub const SUPERUSER: Oid = 10;
 
@@ -141,14 +142,16 @@ impl Role {
     }
 
     pub fn membership(&self, group: Oid) -> Option<Membership> {
-        self.member_of.contains(&group).then(|| Membership {
-            grantor: self.granted_by.get(&group).copied().unwrap_or(SUPERUSER),
-            is_admin: self.admin_of.contains(&group),
-        })
+        self.member_of.contains(&group).then(|| self.terms(group, self.admin_of.contains(&group)))
     }
 
     pub fn memberships(&self) -> impl Iterator<Item = (Oid, Membership)> {
-        self.member_of.iter().filter_map(|&group| Some((group, self.membership(group)?)))
+        let admin_of = BTreeSet::from_iter(&self.admin_of);
+        self.member_of.iter().map(move |it| (*it, self.terms(*it, admin_of.contains(it))))
+    }
+
+    fn terms(&self, group: Oid, is_admin: bool) -> Membership {
+        Membership { grantor: self.granted_by.get(&group).copied().unwrap_or(SUPERUSER), is_admin }
     }
 
     /// The caller sees to it that this closes no cycle.
@@ -164,9 +167,21 @@ impl Role {
     }
 }
 
+impl Keyed for Role {
+    type Memo = KnownGroups;
+
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn full_name(&self) -> (Oid, &str) {
+        (0, &self.name)
+    }
+}
+
 impl Directory {
     pub fn role(&self, oid: Oid) -> Option<&Role> {
-        self.all_roles().find(|role| role.oid == oid)
+        self.roles.with_oid(oid).or_else(|| PREDEFINED.iter().find(|role| role.oid == oid))
     }
 
     pub fn all_roles(&self) -> impl Iterator<Item = &Role> {
@@ -174,7 +189,7 @@ impl Directory {
     }
 
     pub fn role_named(&self, name: &str) -> Option<&Role> {
-        self.all_roles().find(|role| role.name == name)
+        self.roles.named(0, name).or_else(|| PREDEFINED.iter().find(|role| role.name == name))
     }
 
     pub fn is_superuser(&self, role: Oid) -> bool {
@@ -187,7 +202,7 @@ impl Directory {
 
     /// Whether `role` is `group` or was granted it, directly or not.
     pub fn is_member(&self, role: Oid, group: Oid) -> bool {
-        self.reaches(role, false, |found| found == group)
+        self.groups_of(role, false).contains(group)
     }
 
     /// Fails unless `role` may choose the members of `group`.
@@ -217,40 +232,15 @@ impl Directory {
     /// Whether `role` may grant `group` by an admin option, its own or one of its groups'.
     pub fn is_admin(&self, role: Oid, group: Oid) -> bool {
         let has_option = |found| self.role(found).is_some_and(|it| it.admin_of.contains(&group));
-        self.is_superuser(role) || self.reaches(role, false, has_option)
+        self.is_superuser(role) || has_option(role) || self.groups_of(role, false).any(has_option)
     }
 
     /// Whether `role` may do all that `owner` may.
     pub fn acts_as(&self, role: Oid, owner: Oid) -> bool {
-        role == owner || self.is_superuser(role) || self.inherits_from(role, |it| it == owner)
+        role == owner || self.is_superuser(role) || self.groups_of(role, true).contains(owner)
     }
 
     pub fn has_power(&self, role: Oid, power: Predefined) -> bool {
         self.acts_as(role, power.oid())
-    }
-
-    /// Whether the role, or a group whose rights it has, passes a test.
-    pub(super) fn inherits_from(&self, role: Oid, test: impl FnMut(Oid) -> bool) -> bool {
-        self.reaches(role, true, test)
-    }
-
-    /// Tests the role and then each of its groups once, the nearest first.
-    fn reaches(&self, from: Oid, by_inheritance: bool, mut test: impl FnMut(Oid) -> bool) -> bool {
-        let (mut found, mut next) = (SmallVec::<[Oid; 8]>::from_slice(&[from]), 0);
-        while let Some(&oid) = found.get(next) {
-            if test(oid) {
-                return true;
-            }
-            let role = self.role(oid).filter(|role| role.inherit || !by_inheritance);
-            let owns = self.own_database().is_some_and(|database| database.owner == oid);
-            let implied = owns.then_some(Predefined::DatabaseOwner.oid());
-            for group in role.iter().flat_map(|role| &role.member_of).copied().chain(implied) {
-                if !found.contains(&group) {
-                    found.push(group);
-                }
-            }
-            next += 1;
-        }
-        false
     }
 }

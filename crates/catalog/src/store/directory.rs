@@ -71,10 +71,10 @@ impl Stores<Directory> for StoredDirectory {
             event_triggers,
         } = directory;
         Self {
-            schemas: Stores::store(schemas),
-            enums: Stores::store(enums),
-            roles: Stores::store(roles),
-            domains: Stores::store(domains),
+            schemas: Stores::store(&**schemas),
+            enums: Stores::store(&**enums),
+            roles: Stores::store(&**roles),
+            domains: Stores::store(&**domains),
             overloaded: Stores::store(overloaded),
             databases: Stores::store(databases),
             extensions: Stores::store(extensions),
@@ -84,10 +84,10 @@ impl Stores<Directory> for StoredDirectory {
 
     fn load(self) -> Result<Directory, Malformed> {
         Ok(Directory {
-            schemas: self.schemas.load()?,
-            enums: self.enums.load()?,
-            roles: self.roles.load()?,
-            domains: self.domains.load()?,
+            schemas: Stores::<Vec<Schema>>::load(self.schemas)?.into(),
+            enums: Stores::<Vec<Enum>>::load(self.enums)?.into(),
+            roles: Stores::<Vec<Role>>::load(self.roles)?.into(),
+            domains: Stores::<Vec<Domain>>::load(self.domains)?.into(),
             overloaded: self.overloaded.load()?,
             databases: self.databases.load()?,
             extensions: self.extensions.load()?,
@@ -147,6 +147,16 @@ impl Stores<Privileges> for u32 {
     fn load(self) -> Result<Privileges, Malformed> {
         let known = self.try_into().ok().and_then(Privileges::from_bits);
         known.ok_or_else(|| Malformed::new("an unknown privilege"))
+    }
+}
+
+impl Stores<Acl> for StoredAcl {
+    fn store(acl: &Acl) -> Self {
+        Stores::store(&Vec::from_iter(acl.items().copied()))
+    }
+
+    fn load(self) -> Result<Acl, Malformed> {
+        Stores::<Vec<AclItem>>::load(self).map(Acl::from_iter)
     }
 }
 
@@ -216,7 +226,7 @@ message! {
         #[prost(bytes, tag = 3)] stored_key: Vec<u8>,
         #[prost(bytes, tag = 4)] server_key: Vec<u8>,
     }
-    StoredAcl for Acl [Acl(grants)] {
+    StoredAcl for Vec<AclItem> [grants] {
         #[prost(message, repeated, tag = 1)] grants: Vec<StoredGrant>,
     }
     StoredGrant for AclItem {

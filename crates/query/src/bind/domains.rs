@@ -58,7 +58,7 @@ impl Binder<'_, '_> {
             return Ok(());
         }
         let directory = self.env.access().directory();
-        spend(directory.domains.len());
+        spend(16);
         let within = |binder: &mut Self, part, ty, search: &mut Search| {
             search.path.push(part);
             binder.nested(|it| it.find_rules(ty, search)).map(|()| _ = search.path.pop())

@@ -70,24 +70,34 @@ impl Owners<'_> {
         self.roles.contains(&object.owner) && !self.env.access.is_anothers_temporary(object)
     }
 
-    async fn relations(&self, test: impl Fn(&Relation) -> bool) -> Result<Vec<Relation>> {
+    /// Locks their relations, and says of each whether it is a table. Together the definitions may be far larger
+    /// than the node's memory, so none is kept.
+    async fn relations(&self) -> Result<Vec<(Oid, bool)>> {
         let mut found = Vec::new();
-        for oid in super::relations_where(self.env, &test).await? {
-            self.env.pace().await?;
-            found.extend(self.env.access.by_oid(oid, LOCK, Wait::Block).await?.filter(&test));
+        for oid in super::relations_where(self.env, |it| self.own(it)).await? {
+            let own = self.relation(oid).await?;
+            found.extend(own.map(|it| (oid, matches!(it, Relation::Table(_)))));
         }
         Ok(found)
     }
 
-    async fn routines(&self) -> Result<Vec<Routine>> {
-        let (env, mut found) = (self.env, Vec::new());
-        for listed in
-            env.access.list(Sight::Latest).await?.routines.iter().filter(|it| self.own(it))
-        {
-            env.pace().await?;
-            found.extend(routine::held(env, listed.oid).await?.filter(|it| self.own(it)));
+    async fn relation(&self, oid: Oid) -> Result<Option<Relation>> {
+        self.env.pace().await?;
+        Ok(self.env.access.by_oid(oid, LOCK, Wait::Block).await?.filter(|it| self.own(it)))
+    }
+
+    /// Likewise for those of their routines that pass a test.
+    async fn routines(&self, test: impl Fn(&Routine) -> bool) -> Result<Vec<Oid>> {
+        let (listed, mut found) = (self.env.access.list(Sight::Latest).await?, Vec::new());
+        for listed in listed.routines.iter().filter(|it| self.own(it)) {
+            found.extend(self.routine(listed.oid).await?.filter(&test).map(|it| it.oid));
         }
         Ok(found)
+    }
+
+    async fn routine(&self, oid: Oid) -> Result<Option<Routine>> {
+        self.env.pace().await?;
+        Ok(routine::held(self.env, oid).await?.filter(|it| self.own(it)))
     }
 
     /// Seizes their objects among those that `list` finds in the directory.
@@ -99,6 +109,7 @@ impl Owners<'_> {
         };
         let seize = async |found: &Vec<Header>| {
             for object in found {
+                self.env.pace().await?;
                 self.env.access.seize(object.oid).await?;
             }
             Ok(())
@@ -127,22 +138,26 @@ impl Owners<'_> {
         let (env, access) = (self.env, &self.env.access);
         let give = |header: &mut Header| header.acl.change_owner(&mut header.owner, heir);
         for Header { oid, .. } in self.schemas().await? {
+            env.pace().await?;
             access.require_on_database(Privileges::CREATE)?;
             let mut schema = access.directory().schema(oid).expect("it is seized").clone();
             schema.acl.change_owner(&mut schema.owner, heir);
             access.set_schema(oid, Some(schema)).await?;
         }
-        for mut relation in self.relations(|it| self.own(it)).await? {
+        for (oid, _) in self.relations().await? {
+            let Some(mut relation) = self.relation(oid).await? else { continue };
             give(relation.header_mut());
             access.save(relation).await?;
         }
-        for old in self.routines().await? {
+        for oid in self.routines(|_| true).await? {
+            let Some(old) = self.routine(oid).await? else { continue };
             super::rename::require_right_to_give(env, heir, old.owner, Some(old.schema))?;
             let mut new = old.clone();
             give(&mut new.header);
             access.save_routine(Some(&old), new).await?;
         }
         for Header { oid, .. } in self.types().await? {
+            env.pace().await?;
             types::change_header(env, oid, give).await?;
         }
         for mut header in self.extensions().await? {
@@ -178,10 +193,8 @@ impl Owners<'_> {
     async fn drop_objects(&self, cascade: bool) -> Result<()> {
         let env = self.env;
         let (schemas, extensions) = (self.schemas().await?, self.extensions().await?);
-        let (mut relations, types) =
-            (self.relations(|it| self.own(it)).await?, self.types().await?);
-        let mut routines = self.routines().await?;
-        routines.retain(|it| it.extension.is_none());
+        let (mut relations, types) = (self.relations().await?, self.types().await?);
+        let routines = self.routines(|it| it.extension.is_none()).await?;
         if self.have_event_triggers() {
             let remove = |it: &mut Directory| {
                 it.event_triggers.retain(|trigger| !self.roles.contains(&trigger.owner));
@@ -189,25 +202,28 @@ impl Owners<'_> {
             };
             env.access.change_directory(remove).await?;
         }
-        let headers = relations.iter().map(|it| &**it).chain(routines.iter().map(|it| &**it));
-        let listed = Rc::new(headers.chain(&types).map(|it| it.oid).collect());
+        let oids = relations.iter().map(|it| it.0).chain(routines.iter().copied());
+        let listed = Rc::new(oids.chain(types.iter().map(|it| it.oid)).collect());
         let dropping = || Dropping::new("the roles' objects".to_owned(), cascade).among(&listed);
         // Tables go first, and take their identity sequences with them.
-        relations.sort_by_key(|it| !matches!(it, Relation::Table(_)));
-        for relation in relations {
+        relations.sort_by_key(|(_, is_table)| !is_table);
+        for (oid, _) in relations {
             env.pace().await?;
-            dropping().remove(env, relation.oid).await?;
+            dropping().remove(env, oid).await?;
         }
-        for routine in routines {
-            dropping().routine(env, routine.oid).await?;
+        for oid in routines {
+            env.pace().await?;
+            dropping().routine(env, oid).await?;
         }
         for Header { oid, .. } in types {
+            env.pace().await?;
             dropping().directory_type(env, oid).await?;
         }
         for Header { oid, .. } in extensions {
             extension::remove(env, oid, &dropping()).await?;
         }
         for Header { name, .. } in schemas {
+            env.pace().await?;
             dropping().schema(env, &name).await??;
         }
         Ok(())
@@ -222,6 +238,7 @@ impl Owners<'_> {
         // Else a role could free itself of a restrictive policy, which PostgreSQL lets it do.
         for relation in super::owned_relations(self.env, LOCK, names_one).await? {
             let Relation::Table(table) = relation else { continue };
+            self.env.pace().await?;
             let mut table = Table::clone(&table);
             table.security.policies.retain_mut(|policy| {
                 policy.roles.retain(|role| !self.roles.contains(role));
@@ -249,7 +266,7 @@ impl Owners<'_> {
         grantees.sort_unstable();
         let change = Change { env, grant: &grant, grantees: &grantees };
         let names_one = |owner: Oid, acl: &Acl| {
-            !self.roles.contains(&owner) && grantees.iter().any(|role| acl.names(*role))
+            !self.roles.contains(&owner) && acl.names_any(|role| self.roles.contains(&role))
         };
         let is_granted =
             |it: &Header| names_one(it.owner, &it.acl) && !access.is_anothers_temporary(it);
@@ -289,6 +306,7 @@ impl Owners<'_> {
         let blank = DefaultPrivileges { acl, ..default.clone() };
         for (list, revoke) in [(&default.acl, true), (&blank.acl, false)] {
             for item in list.on(None) {
+                self.env.pace().await?;
                 let change = RoleChange::DefaultPrivileges {
                     blank: blank.clone(),
                     grantees: vec![item.grantee],
