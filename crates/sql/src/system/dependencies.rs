@@ -35,9 +35,7 @@ fn array_depends(out: &mut Output, element: Oid) {
 impl Source<'_> {
     pub(super) fn dependencies(&self, out: &mut Output) {
         self.dependencies_of_types(out);
-        if self.is_first {
-            self.dependencies_in_directory(out);
-        }
+        self.dependencies_in_directory(out);
         self.dependencies_of_code(out);
         self.dependencies_of_parts(out);
         self.dependencies_of_views(out);
@@ -89,17 +87,20 @@ impl Source<'_> {
     }
 
     fn dependencies_in_directory(&self, out: &mut Output) {
-        for found in &self.names.directory.enums {
+        for found in self.share(&self.names.directory.enums) {
             self.needs(out, type_of(found.oid), [found.schema]);
             array_depends(out, found.oid);
         }
-        for domain in &self.names.directory.domains {
+        for domain in self.share(&self.names.directory.domains) {
             self.needs(out, type_of(domain.oid), domain.objects().chain([domain.schema]));
             array_depends(out, domain.oid);
         }
         for (domain, check) in self.each_domain_check() {
             depends(out, ("pg_constraint", check.oid, 0), type_of(domain.oid), "a");
             self.needs(out, ("pg_constraint", check.oid, 0), check.expression.objects());
+        }
+        if !self.is_first {
+            return;
         }
         let language = ("pg_language", language_oid(Language::PlPgSql), 0);
         depends(out, language, ("pg_extension", PLPGSQL_EXTENSION, 0), "e");

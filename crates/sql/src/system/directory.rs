@@ -79,16 +79,18 @@ impl Source<'_> {
             .chain(directory.domains.iter().map(|it| it.schema));
         let mut others =
             BTreeSet::from_iter(of_types.chain(self.listing.temporary_schemas().keys().copied()));
-        others.retain(|oid| Schema::is_temporary(*oid) && directory.schema(*oid).is_none());
+        others.retain(|oid| {
+            self.is_first && Schema::is_temporary(*oid) && directory.schema(*oid).is_none()
+        });
         let others = Vec::from_iter(others.into_iter().map(Schema::temporary));
-        for schema in directory.schemas.iter().chain(&others) {
+        for schema in self.share(&directory.schemas).chain(&others) {
             row!(out, oid = schema.oid, nspname = &schema.name, nspowner = schema.owner);
             set!(out, nspacl = self.schema_acl(schema));
         }
     }
 
     pub(super) fn roles(&self, out: &mut Output) {
-        for role in self.names.directory.all_roles() {
+        for role in self.share(self.names.directory.all_roles()) {
             row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
             set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
             set!(out, rolcreaterole = role.creates_roles || role.oid == SUPERUSER);
@@ -106,7 +108,7 @@ impl Source<'_> {
     }
 
     pub(super) fn users(&self, out: &mut Output) {
-        for role in self.names.directory.roles.iter().filter(|role| role.login) {
+        for role in self.share(&self.names.directory.roles).filter(|role| role.login) {
             row!(out, usesysid = role.oid, usename = &role.name, usesuper = role.superuser);
             set!(
                 out,
@@ -132,7 +134,7 @@ impl Source<'_> {
     }
 
     pub(super) fn memberships(&self, out: &mut Output) {
-        for role in self.names.directory.all_roles() {
+        for role in self.share(self.names.directory.all_roles()) {
             for (group, terms) in role.memberships() {
                 row!(out, roleid = group, member = role.oid, grantor = terms.grantor);
                 set!(out, admin_option = terms.is_admin);
@@ -151,21 +153,25 @@ impl Source<'_> {
         }
     }
 
-    /// The comments on the schemas and types, on these routines, and on these relations and their parts.
+    /// The comments on the schemas and types, on these routines, and on these relations and their parts, or
+    /// `only` those on one of them.
     pub(super) fn comments(
         &self,
         relations: &[Relation],
         routines: &[std::sync::Arc<baton_catalog::Routine>],
+        only: Option<Oid>,
     ) -> Vec<Comment> {
         let mut comments = Vec::new();
         let mut add = |class, object, column, text: &Option<String>| {
-            comments.extend(text.clone().map(|text| Comment { class, object, column, text }));
+            baton_values::meter::spend(1);
+            let text = text.as_ref().filter(|_| only.is_none_or(|it| it == object));
+            comments.extend(text.cloned().map(|text| Comment { class, object, column, text }));
         };
         let directory = &self.names.directory;
+        self.share(&directory.schemas).for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
+        self.share(&directory.enums).for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+        self.share(&directory.domains).for_each(|it| add("pg_type", it.oid, 0, &it.comment));
         if self.is_first {
-            directory.schemas.iter().for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
-            directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
-            directory.domains.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
             directory
                 .event_triggers
                 .iter()
@@ -198,7 +204,7 @@ impl Source<'_> {
     }
 
     pub(super) fn descriptions(&self, out: &mut Output) {
-        for comment in self.comments(self.scope, self.routines) {
+        for comment in self.comments(self.scope, self.routines, None) {
             row!(out, objoid = comment.object, classoid = class(comment.class));
             set!(out, objsubid = comment.column, description = comment.text);
         }

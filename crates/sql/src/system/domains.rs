@@ -11,7 +11,9 @@ use super::table::{Output, row, set};
 impl Source<'_> {
     pub(super) fn each_domain_check(&self) -> impl Iterator<Item = (&Domain, &Check)> {
         let domains = self.names.directory.domains.iter();
-        domains.flat_map(|domain| domain.checks.iter().map(move |check| (domain, check)))
+        self.share(
+            domains.flat_map(|domain| domain.checks.iter().map(move |check| (domain, check))),
+        )
     }
 
     /// A domain that is made with no default takes that of its base, so the lack must show.
@@ -47,7 +49,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_domains(&self, out: &mut Output) {
-        for domain in &self.names.directory.domains {
+        for domain in self.share(&self.names.directory.domains) {
             let default = self.domain_default_text(domain);
             row!(out, domain_default = default.as_deref().map(enclosed));
             self.name_domain(domain, out);

@@ -170,7 +170,7 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
         } else if name.starts_with("has_") || name == "pg_has_role" {
             baton_values::meter::metered(|| source.has_privilege(name, args)).map(Value::from)
         } else {
-            let described = source.describe(name, args)?;
+            let described = baton_values::meter::metered(|| source.describe(name, args))?;
             source.refuse_hidden(source.hidden.get())?;
             source.unless_failed(described)
         }
@@ -361,7 +361,11 @@ impl Source<'_> {
                 let relation = whole().and_then(|it| it.owner(oid())).map(std::slice::from_ref);
                 let routine = listing.shared_routine(oid()).map(std::slice::from_ref);
                 let found = self
-                    .comments(relation.unwrap_or_default(), routine.unwrap_or_default())
+                    .comments(
+                        relation.unwrap_or_default(),
+                        routine.unwrap_or_default(),
+                        Some(oid()),
+                    )
                     .into_iter()
                     .find(|comment| {
                         (comment.object, comment.column as i64) == (oid(), column)

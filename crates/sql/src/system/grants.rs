@@ -25,6 +25,7 @@ impl Source<'_> {
         let on_column = object.acl.on(column).filter(|_| column.is_some());
         let mut seen = baton_model::HashSet::default();
         for item in [&own].into_iter().chain(object.acl.on(None)).chain(on_column) {
+            baton_values::meter::spend(16);
             let (grantor, grantee) = (item.grantor.unwrap_or(object.owner), item.grantee);
             let is_for_all = grantee == PUBLIC_ROLE && !out.name().starts_with("role_");
             if !(is_for_all || self.is_enabled(grantee) || self.is_enabled(grantor)) {
@@ -75,7 +76,9 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_enabled_roles(&self, out: &mut Output) {
-        for role in self.names.directory.all_roles().filter(|it| self.is_enabled(it.oid)) {
+        for role in
+            self.share(self.names.directory.all_roles()).filter(|it| self.is_enabled(it.oid))
+        {
             row!(out, role_name = &role.name);
         }
     }

@@ -416,12 +416,13 @@ impl Source<'_> {
     }
 
     pub(super) fn each_index(&self) -> impl Iterator<Item = (&Table, &Index)> {
-        self.each_table().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+        self.each_table().flat_map(|table| self.members(&table.indexes).map(move |it| (table, it)))
     }
 
     pub(super) fn each_constraint(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
-        self.each_table()
-            .flat_map(|table| Constraint::all_of(table).map(move |found| (table, found)))
+        self.each_table().flat_map(|table| {
+            self.members(Constraint::all_of(table)).map(move |found| (table, found))
+        })
     }
 }
 

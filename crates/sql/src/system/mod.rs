@@ -43,10 +43,13 @@ mod views;
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Directory, Relation, Routine};
+use baton_catalog::{DefaultPrivileges, Directory, Relation, Routine, Survey};
 use baton_transactions::Statement;
+use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
 };
@@ -71,7 +74,9 @@ struct Source<'a> {
     /// The relations and routines whose rows are wanted.
     scope: &'a [Relation],
     routines: &'a [Arc<Routine>],
-    /// Whether the rows that are of neither are wanted too.
+    /// As in a [`parts::Part`].
+    members: Range<usize>,
+    places: Range<usize>,
     is_first: bool,
     names: Names<'a>,
     /// Why an expression could not be spelled. Nothing that was made since may be shown.
@@ -88,11 +93,22 @@ impl<'a> Source<'a> {
             listing,
             scope,
             routines: listing.routines(),
+            members: parts::EVERY_PLACE,
+            places: parts::EVERY_PLACE,
             is_first: true,
             names,
             failure: Cell::new(None),
             hidden: Cell::new(None),
         }
+    }
+
+    /// For a builder that waits between its objects. Each gets the meter, and others their turn before it.
+    async fn step(&self, make: impl FnOnce()) -> Result<()> {
+        self.env.pace().await?;
+        metered(|| {
+            make();
+            Ok(())
+        })
     }
 
     fn unless_failed<T>(&self, made: T) -> Result<T> {
@@ -180,22 +196,51 @@ async fn rows_in_parts<'a>(
         "pg_settings" => settings::settings(env, out)?,
         name => {
             let shown = env.shown_to(statement).await?;
-            let parts = iter(parts::of(name, &shown.0, key));
+            let fetched = Rc::new(Fetched::for_table(env, name).await?);
+            env.pace().await?;
+            let parts = iter(parts::of(name, &shown.0, &shown.1, key));
             return Ok(parts
-                .then(move |part| rows_of(env, shown.clone(), table, key, part))
+                .then(move |part| rows_of(env, shown.clone(), fetched.clone(), table, key, part))
                 .boxed_local());
         }
     }
     Ok(iter([Ok(output.rows)]).boxed_local())
 }
 
+/// What a table's rows need beside the listing. It is fetched first, so that making them takes no wait.
+#[derive(Default)]
+struct Fetched {
+    surveys: Vec<Survey>,
+    usage: usage::Sums,
+    default_privileges: Vec<DefaultPrivileges>,
+}
+
+impl Fetched {
+    async fn for_table(env: &Environment, table: &str) -> Result<Self> {
+        let mut all = Self::default();
+        let counts_tables = matches!(table, "pg_stat_all_tables" | "pg_stat_user_tables");
+        if counts_tables || matches!(table, "pg_stat_all_indexes" | "pg_stat_user_indexes") {
+            all.usage = usage::Sums::fetch(env).await?;
+        }
+        if counts_tables || table == "pg_class" {
+            all.surveys = env.access.surveys().await?;
+        }
+        if table == "pg_default_acl" {
+            all.default_privileges = env.access.default_privileges().await?;
+        }
+        Ok(all)
+    }
+}
+
 async fn rows_of(
     env: &Environment,
     (listing, directory): (Arc<Listing>, Arc<Directory>),
+    fetched: Rc<Fetched>,
     table: Oid,
     key: Option<&Value>,
     part: parts::Part,
 ) -> Result<Rows> {
+    env.pace().await?;
     let make = async |listing: &Listing| {
         let (mut scope, mut routines) = (Cow::from(&part.relations), Cow::from(&part.routines));
         if listing.has_outlines() {
@@ -205,25 +250,43 @@ async fn rows_of(
         }
         let (scope, routines, is_first) = (&*scope, &*routines, part.is_first);
         let mut source = Source { scope, routines, is_first, ..Source::new(env, listing) };
+        (source.members, source.places) = (part.members.clone(), part.places.clone());
         source.names.directory = directory.clone();
         let mut out = Output::new(env, table);
-        catalog_rows(&source, key, &mut out).await.map(|()| out.rows)
+        metered(|| catalog_rows(&source, &fetched, key, &mut out))?;
+        awaited_rows(&source, &mut out).await?;
+        source.unless_failed(out.rows)
     };
     listing.completing(env, part.needs(), make).await
 }
 
-fn metered(make: impl FnOnce()) -> Result<()> {
-    baton_values::meter::metered(|| {
-        make();
-        Ok(())
-    })
+/// The rows that take a wait for each object. Their builders go [step by step](Source::step).
+async fn awaited_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
+    match out.name() {
+        "pg_stats" => source.column_statistics(out).await,
+        "pg_sequences" => source.sequence_summaries(out).await,
+        "pg_publication" => source.publications(out).await,
+        "pg_publication_rel" => source.listed_tables(out).await,
+        "pg_publication_tables" => source.published_tables(out).await,
+        "pg_description" => source.comments_on_publications(out).await,
+        "pg_locks" => source.locks(out).await,
+        "baton_lock_waits" => source.lock_waits(out).await,
+        "baton_hot_blocks" => source.hot_blocks(out).await,
+        "baton_hot_rows" => source.hot_rows(out).await,
+        _ => Ok(()),
+    }
 }
 
-async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output) -> Result<()> {
+/// It runs under the meter, for one [part](parts) at a time.
+fn catalog_rows(
+    source: &Source<'_>,
+    fetched: &Fetched,
+    key: Option<&Value>,
+    out: &mut Output,
+) -> Result<()> {
     match out.name() {
-        "pg_class" => source.classes(&source.env.access.surveys().await?, out),
-        "pg_attribute" => metered(|| source.attributes(out))?,
-        "pg_stats" => source.column_statistics(out).await?,
+        "pg_class" => source.classes(&fetched.surveys, out),
+        "pg_attribute" => source.attributes(out),
         "pg_attrdef" => source.defaults(out),
         "pg_index" => source.indexes(out),
         "pg_inherits" => source.inheritance(out),
@@ -233,19 +296,15 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_rewrite" => source.rules(out),
         "pg_depend" => source.dependencies(out),
         "pg_tables" => source.table_summaries(out),
-        "pg_views" => source.view_summaries(out).await?,
+        "pg_views" => source.view_summaries(out)?,
         "pg_indexes" => source.index_summaries(out),
-        "pg_sequences" => source.sequence_summaries(out).await?,
 
         "pg_type" => source.types(out),
         "pg_enum" => source.enum_labels(out),
         "pg_proc" => source.routines(key, out),
         "pg_trigger" => source.triggers(out),
-        "pg_policy" => source.policies(out).await?,
-        "pg_policies" => source.policy_summaries(out).await?,
-        "pg_publication" => source.publications(out).await?,
-        "pg_publication_rel" => source.listed_tables(out).await?,
-        "pg_publication_tables" => source.published_tables(out).await?,
+        "pg_policy" => source.policies(out),
+        "pg_policies" => source.policy_summaries(out),
         "pg_event_trigger" => source.event_triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),
@@ -263,30 +322,23 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_db_role_setting" => source.default_settings(out),
         "pg_user" => source.users(out),
         "pg_auth_members" => source.memberships(out),
-        "pg_description" => {
-            source.descriptions(out);
-            source.comments_on_publications(out).await?;
-        }
+        "pg_description" => source.descriptions(out),
         "pg_init_privs" => source.initial_privileges(out),
-        "pg_default_acl" => source.default_privileges(out).await?,
+        "pg_default_acl" => source.default_privileges(&fetched.default_privileges, out),
         "pg_database" => source.databases(out),
         "pg_shdescription" => source.shared_descriptions(out),
         "pg_am" => directory::access_methods(out),
         "pg_tablespace" => directory::tablespace(out),
 
-        "pg_stat_all_tables" | "pg_stat_user_tables" => source.table_usage(out).await?,
-        "pg_stat_all_indexes" | "pg_stat_user_indexes" => source.index_usage(out).await?,
+        "pg_stat_all_tables" | "pg_stat_user_tables" => source.table_usage(fetched, out),
+        "pg_stat_all_indexes" | "pg_stat_user_indexes" => source.index_usage(fetched, out),
         "pg_statio_all_tables" | "pg_statio_user_tables" => source.used_tables(out, |_, _| ()),
         "pg_statio_all_indexes" | "pg_statio_user_indexes" => source.used_indexes(out, |_, _| ()),
-        "pg_locks" => source.locks(out).await?,
-        "baton_lock_waits" => source.lock_waits(out).await?,
-        "baton_hot_blocks" => source.hot_blocks(out).await?,
-        "baton_hot_rows" => source.hot_rows(out).await?,
 
         "schemata" => source.standard_schemata(out),
         "tables" => source.standard_tables(out),
-        "columns" => metered(|| source.standard_columns(out))?,
-        "views" => source.standard_views(out).await?,
+        "columns" => source.standard_columns(out),
+        "views" => source.standard_views(out)?,
         "sequences" => source.standard_sequences(out),
         "table_constraints" => source.standard_constraints(out),
         "key_column_usage" => source.standard_key_columns(out),
@@ -294,9 +346,7 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "referential_constraints" => source.standard_foreign_keys(out),
         "check_constraints" => source.standard_checks(out),
         "table_privileges" | "role_table_grants" => source.standard_table_privileges(out),
-        "column_privileges" | "role_column_grants" => {
-            metered(|| source.standard_column_privileges(out))?
-        }
+        "column_privileges" | "role_column_grants" => source.standard_column_privileges(out),
         "enabled_roles" => source.standard_enabled_roles(out),
         "attributes" => source.standard_attributes(out),
         "domains" => source.standard_domains(out),
@@ -307,8 +357,8 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "routine_privileges" => source.standard_routine_privileges(out),
         "triggers" => source.standard_triggers(out),
         "triggered_update_columns" => source.standard_triggered_columns(out),
-        // The rest list kinds of objects that Baton doesn't have.
+        // The rest are awaited, or list kinds of objects that Baton doesn't have.
         _ => {}
     }
-    source.unless_failed(())
+    Ok(())
 }

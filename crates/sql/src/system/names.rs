@@ -88,15 +88,17 @@ impl<'a> Names<'a> {
 
     /// The functions of this name in these schemas with their inputs, except those that are hidden.
     fn overloads(&self, schemas: &[Oid], name: &str) -> Vec<(Oid, Vec<Oid>)> {
-        let mut visible: Vec<(Oid, Vec<Oid>)> = Vec::new();
+        let (mut visible, mut seen) = (Vec::new(), baton_model::HashSet::default());
         // A temporary routine is found only by its qualified name. A search path always has `pg_catalog`.
         for &schema in schemas.iter().filter(|it| schemas.len() == 1 || !Schema::is_temporary(**it))
         {
             let own = self.listing.iter().flat_map(|listing| listing.routines_named(name));
+            let own = own.inspect(|_| baton_values::meter::spend(1));
             let own =
                 own.filter(|it| it.schema == schema).map(|it| (it.oid, it.input_types().collect()));
             for overload in built_ins::inputs_of(name).filter(|_| schema == PG_CATALOG).chain(own) {
-                if visible.iter().all(|(_, inputs)| *inputs != overload.1) {
+                baton_values::meter::spend(32);
+                if seen.insert(Vec::<Oid>::clone(&overload.1)) {
                     visible.push(overload);
                 }
             }

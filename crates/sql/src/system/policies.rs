@@ -10,10 +10,11 @@ use super::table::{Output, array, row, set};
 
 impl Source<'_> {
     pub(super) fn each_policy(&self) -> impl Iterator<Item = (&Table, &Policy)> {
-        self.each_table().flat_map(|it| it.security.policies.iter().map(move |policy| (it, policy)))
+        self.each_table()
+            .flat_map(|it| self.members(&it.security.policies).map(move |policy| (it, policy)))
     }
 
-    pub(super) async fn policies(&self, out: &mut Output) -> baton_values::Result<()> {
+    pub(super) fn policies(&self, out: &mut Output) {
         for (table, policy) in self.each_policy() {
             let command = match policy.command {
                 PolicyCommand::All => "*",
@@ -22,7 +23,6 @@ impl Source<'_> {
                 PolicyCommand::Update => "w",
                 PolicyCommand::Delete => "d",
             };
-            self.env.pace().await?;
             let [using, check] = [&policy.using, &policy.check]
                 .map(|sql| self.tree(|| self.policy_text(table, sql.as_ref())));
             row!(out, oid = policy.oid, polname = &policy.name, polrelid = table.oid);
@@ -30,14 +30,12 @@ impl Source<'_> {
             set!(out, polroles = array(policy.roles.iter().copied()));
             set!(out, polqual = using, polwithcheck = check);
         }
-        Ok(())
     }
 
-    pub(super) async fn policy_summaries(&self, out: &mut Output) -> baton_values::Result<()> {
+    pub(super) fn policy_summaries(&self, out: &mut Output) {
         for (table, policy) in self.each_policy() {
             let roles = policy.roles.iter().map(|it| self.names.role(*it).unwrap_or("public"));
             let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
-            self.env.pace().await?;
             let [using, check] = [&policy.using, &policy.check]
                 .map(|sql| self.policy_text(table, sql.as_ref()).as_deref().map(enclosed));
             row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
@@ -45,7 +43,6 @@ impl Source<'_> {
             set!(out, roles = array(std::collections::BTreeSet::from_iter(roles)));
             set!(out, qual = using, with_check = check);
         }
-        Ok(())
     }
 
     fn policy_text(&self, table: &Table, sql: Option<&StoredSql>) -> Option<String> {

@@ -1,8 +1,8 @@
 //! Privileges as `aclitem`s, and the functions that ask about them.
 
 use baton_catalog::{
-    Acl, AclItem, Database, Extent, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation,
-    SUPERUSER, Schema,
+    Acl, AclItem, Database, DefaultPrivileges, Extent, Header, ObjectClass, PUBLIC_ROLE,
+    Privileges, Relation, SUPERUSER, Schema,
 };
 use baton_values::{Oid, Result, Type, Value, sql_error};
 
@@ -33,6 +33,7 @@ fn unrecognized(name: &str) -> baton_values::SqlError {
 
 impl Source<'_> {
     fn acl_item(&self, grantee: Oid, letters: &str, owner: Oid) -> String {
+        baton_values::meter::spend(64);
         let spell = |oid| match self.names.role(oid) {
             _ if oid == PUBLIC_ROLE => String::new(),
             Some(name) if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') => {
@@ -91,7 +92,8 @@ impl Source<'_> {
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
         let mut own = schema.acl.clone();
-        schema.acl.on(None).for_each(|item| own.revoke(item.grantee, Privileges::SELECT));
+        let of_tables = schema.acl.on(None).filter(|it| it.privileges.contains(Privileges::SELECT));
+        of_tables.for_each(|item| own.revoke(item.grantee, Privileges::SELECT));
         self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &own, Acl::default())
     }
 
@@ -105,8 +107,8 @@ impl Source<'_> {
     }
 
     /// A list for every schema is whole, and one for a single schema adds to that.
-    pub(super) async fn default_privileges(&self, out: &mut Output) -> Result<()> {
-        for default in self.env.access.default_privileges().await? {
+    pub(super) fn default_privileges(&self, all: &[DefaultPrivileges], out: &mut Output) {
+        for default in all {
             let kind = match default.class {
                 ObjectClass::Tables => "r",
                 ObjectClass::Sequences => "S",
@@ -123,7 +125,6 @@ impl Source<'_> {
                 defaclacl = self.acl_items(own.iter().chain(default.acl.on(None)), default.creator)
             );
         }
-        Ok(())
     }
 
     /// `acldefault`: what a missing list stands for.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_catalog::{Actions, OrSqlError, Predefined, Publication, ReplicaIdentity, Table};
 use baton_transactions::feed::Stage;
-use baton_values::meter::{metered, spend};
-use baton_values::{Result, SqlError, Value};
+use baton_values::meter::spend;
+use baton_values::{Result, Value};
 
 use super::Source;
 use super::table::{Output, array, class, row, set};
@@ -23,14 +23,9 @@ pub(super) fn identity_letter(table: &Table) -> &'static str {
 }
 
 impl Source<'_> {
-    /// There may be many, each with many tables. So each is metered, and others get their turn in between.
     async fn each_publication(&self, mut show: impl FnMut(&Publication)) -> Result<()> {
         for publication in self.env.access.publications().await? {
-            self.env.pace().await?;
-            metered(|| {
-                show(&publication);
-                Ok::<_, SqlError>(())
-            })?;
+            self.step(|| show(&publication)).await?;
         }
         Ok(())
     }

@@ -252,9 +252,7 @@ impl Source<'_> {
     }
 
     pub(super) fn constraints(&self, out: &mut Output) {
-        if self.is_first {
-            self.domain_constraints(out);
-        }
+        self.domain_constraints(out);
         for (table, constraint) in self.each_constraint() {
             row!(out, oid = constraint.oid(), conname = constraint.name(), conrelid = table.oid);
             set!(out, connamespace = table.schema, conkey = numbers(&constraint.columns()));
@@ -354,7 +352,7 @@ impl Source<'_> {
         }
     }
 
-    pub(super) async fn view_summaries(&self, out: &mut Output) -> Result<()> {
+    pub(super) fn view_summaries(&self, out: &mut Output) -> Result<()> {
         for view in
             self.scope.iter().filter(|it| matches!(it, Relation::Virtual(it) if is_view(it)))
         {
@@ -364,7 +362,6 @@ impl Source<'_> {
         for view in self.each_view() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
             set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view)?);
-            self.env.pace().await?;
         }
         Ok(())
     }
@@ -379,15 +376,17 @@ impl Source<'_> {
     pub(super) async fn sequence_summaries(&self, out: &mut Output) -> Result<()> {
         for sequence in self.each_sequence() {
             let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
-            row!(
-                out,
-                schemaname = self.names.schema(sequence.schema),
-                sequencename = &sequence.name
-            );
-            set!(out, sequenceowner = self.names.role(sequence.owner), data_type = ty.oid());
-            set!(out, start_value = start, min_value = min, max_value = max, cycle = cycle);
-            set!(out, increment_by = increment, cache_size = cache.unwrap_or(1));
-            if self.may_any(Privileges::SELECT | Privileges::USAGE, sequence) {
+            let mut is_readable = false;
+            self.step(|| {
+                row!(out, schemaname = self.names.schema(sequence.schema));
+                set!(out, sequencename = &sequence.name, data_type = ty.oid());
+                set!(out, sequenceowner = self.names.role(sequence.owner));
+                set!(out, start_value = start, min_value = min, max_value = max, cycle = cycle);
+                set!(out, increment_by = increment, cache_size = cache.unwrap_or(1));
+                is_readable = self.may_any(Privileges::SELECT | Privileges::USAGE, sequence);
+            })
+            .await?;
+            if is_readable {
                 let state = self.env.sequence_state(sequence).await?.filter(|it| it.is_called);
                 set!(out, last_value = state.map(|state| state.last_value));
             }

@@ -149,7 +149,7 @@ impl Source<'_> {
         if let Some(built_in) = built_ins::procedure(oid) {
             return Some(built_in.result());
         }
-        let routine = self.listing.routine(oid).filter(|routine| !routine.is_procedure)?;
+        let routine = self.listing.whole(oid)?.routine(oid).filter(|it| !it.is_procedure)?;
         Some(match self.parameter_list(routine, true, false) {
             columns if columns.is_empty() => {
                 when(routine.returns_set, "SETOF ").to_owned() + &self.type_text(routine.result)

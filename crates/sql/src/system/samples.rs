@@ -23,18 +23,24 @@ impl Source<'_> {
     pub(super) async fn column_statistics(&self, out: &mut Output) -> Result<()> {
         let access = &self.env.access;
         let is_readable = |it: &Relation| matches!(it, Relation::Table(it) if access.may_read(it));
-        for listed in self.scope.iter().filter(|it| is_readable(it)) {
+        for listed in self.scope {
+            self.env.pace().await?;
+            if !is_readable(listed) {
+                continue;
+            }
             let locked = access.by_oid(listed.oid, TableLock::AccessShare, Wait::Block).await?;
             let Some(Relation::Table(table)) = &locked.filter(is_readable) else { continue };
             let Some(statistics) = access.statistics(table).await? else { continue };
             for (at, column) in table.live_columns() {
                 let Some(found) = statistics.column(table, at) else { continue };
                 let schema = self.names.directory.schema_name(table.schema);
-                row!(out, schemaname = schema, tablename = &table.name, attname = &column.name);
-                set!(out, inherited = table.partitioning.is_some());
-                self.describe_column((table, at), found, statistics.survey.rows, out);
+                self.step(|| {
+                    row!(out, schemaname = schema, tablename = &table.name, attname = &column.name);
+                    set!(out, inherited = table.partitioning.is_some());
+                    self.describe_column((table, at), found, statistics.survey.rows, out);
+                })
+                .await?;
             }
-            self.env.pace().await?;
         }
         Ok(())
     }

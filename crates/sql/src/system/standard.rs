@@ -56,7 +56,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_schemata(&self, out: &mut Output) {
-        for schema in &self.names.directory.schemas {
+        for schema in self.share(&self.names.directory.schemas) {
             let may = |wanted| self.env.access.require_on_schema(schema, wanted).is_ok();
             if Privileges::ALL_ON_SCHEMA.iter().any(may) {
                 row!(out, catalog_name = &self.env.database.name, schema_name = &schema.name);
@@ -76,7 +76,7 @@ impl Source<'_> {
         }
     }
 
-    pub(super) async fn standard_views(&self, out: &mut Output) -> Result<()> {
+    pub(super) fn standard_views(&self, out: &mut Output) -> Result<()> {
         for view in self.each_view().filter(|view| self.may_use(Privileges::ALL_ON_TABLE, view)) {
             self.start_table_row(view, out);
             set!(
@@ -92,7 +92,6 @@ impl Source<'_> {
             set!(out, is_trigger_updatable = has_instead(Events::UPDATE));
             set!(out, is_trigger_deletable = has_instead(Events::DELETE));
             set!(out, is_trigger_insertable_into = has_instead(Events::INSERT));
-            self.env.pace().await?;
         }
         Ok(())
     }
@@ -314,9 +313,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_checks(&self, out: &mut Output) {
-        if self.is_first {
-            self.standard_domain_checks(out);
-        }
+        self.standard_domain_checks(out);
         for (table, constraint) in self.each_constraint().filter(|(table, _)| self.is_own(table)) {
             if let Constraint::Check(check) = constraint {
                 row!(

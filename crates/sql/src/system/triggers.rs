@@ -46,7 +46,9 @@ impl Source<'_> {
     }
 
     pub(super) fn each_trigger(&self) -> impl Iterator<Item = (&Relation, &Trigger)> {
-        self.scope.iter().flat_map(|it| it.triggers().iter().map(move |trigger| (it, trigger)))
+        self.scope
+            .iter()
+            .flat_map(|it| self.members(it.triggers()).map(move |trigger| (it, trigger)))
     }
 
     pub(super) fn triggers(&self, out: &mut Output) {

@@ -179,8 +179,8 @@ impl Source<'_> {
 
     pub(super) fn types(&self, out: &mut Output) {
         let directory = &self.names.directory;
-        let built_in = Type::BUILT_IN.iter().map(|&ty| (ty, SUPERUSER));
-        let enums = directory.enums.iter().map(|it| (Type::Enum(it.oid), it.owner));
+        let built_in = Type::BUILT_IN.iter().filter(|_| self.is_first).map(|&ty| (ty, SUPERUSER));
+        let enums = self.share(&directory.enums).map(|it| (Type::Enum(it.oid), it.owner));
         let (system, users): (Vec<_>, Vec<_>) = (self.scope.iter())
             .filter(|it| row_type(it).is_some())
             .partition(|it| matches!(it, Relation::Virtual(_)));
@@ -195,11 +195,11 @@ impl Source<'_> {
             self.start_type_row(table.oid, Type::Composite(table.oid), table.owner, out);
             set!(out, typrelid = table.oid, typarray = 0);
         }
-        for (oid, name) in INNER_TYPES {
+        for (oid, name) in INNER_TYPES.into_iter().filter(|_| self.is_first) {
             self.start_type_row(Type::Void.oid(), Type::Void, SUPERUSER, out);
             set!(out, oid = oid, typname = name);
         }
-        for domain @ Domain { base, .. } in &directory.domains {
+        for domain @ Domain { base, .. } in self.share(&directory.domains) {
             let collation = domain.collation.map_or_else(|| collation(base.ty), collation_oid);
             let default = self.domain_default_text(domain);
             self.start_type_row(domain.oid, base.ty, domain.owner, out);
@@ -242,8 +242,10 @@ impl Source<'_> {
     }
 
     pub(super) fn enum_labels(&self, out: &mut Output) {
-        let mut oids = FIRST_LABEL..;
-        for found in &self.names.directory.enums {
+        let enums = &self.names.directory.enums;
+        let earlier = enums.iter().take(self.places.start).map(|it| it.definition.labels.len());
+        let mut oids = FIRST_LABEL + earlier.sum::<usize>() as Oid..;
+        for found in self.share(enums) {
             for (order, (_, label)) in (1..).zip(&found.definition.labels) {
                 row!(out, oid = oids.next(), enumtypid = found.oid, enumlabel = label.as_str());
                 set!(out, enumsortorder = f64::from(order));

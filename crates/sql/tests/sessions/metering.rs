@@ -3,6 +3,8 @@
 //! The simulated clock of a thread advances whenever the meter looks at it, so these tests repeat
 //! exactly. `baton-compare scale` tries far more statements, on real nodes.
 
+mod parts;
+
 use baton_sql::Request;
 
 use crate::harness::{Cluster, bind, execute, parse, with_session};
