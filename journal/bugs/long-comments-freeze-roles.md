@@ -9,8 +9,8 @@ node, so it could not be locked out.
 
 **Cause.** All roles, schemas and enums are one record, which had no limit, and which each change copies several times.
 
-**Fix.** Only a superuser can grow that record, or a relation's, past 8 MiB. One that is larger already can be read, and can shrink. The number of
-relations still has no limit, so a role with very many large ones can still make the system tables too large to read.
+**Fix.** Only a superuser can grow that record, or a relation's, past 8 MiB. One that is larger already can be read, and can shrink. Very many
+large relations have [a quota of their own](many-routines-close-the-catalogs.md).
 
 **Test.** `crates/sql/tests/sessions/roles.rs`: `a_role_cannot_grow_a_record_past_its_limit_and_a_superuser_can_still_lock_it_out`.
 

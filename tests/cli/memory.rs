@@ -359,3 +359,55 @@ fn many_transactions_list_large_routines_at_once() {
     let mut clients = Vec::from_iter((0..60).map(|_| cluster.connect(0)));
     clients.iter_mut().for_each(|client| client.batch_execute(sql).unwrap());
 }
+
+/// The node has 256 MiB, and the definitions would together take most of that.
+/// Returns how many were made.
+fn crowd_the_catalogs(definition: impl Fn(usize) -> String, removal: &str) -> usize {
+    let mut cluster = start_within(256 << 10, "--cache 16MiB --threads 2");
+    let mut client = cluster.connect(0);
+    let prelude = "CREATE ROLE app; CREATE SCHEMA app AUTHORIZATION app; CREATE TABLE scratch ();
+        CREATE ROLE other; CREATE SCHEMA other AUTHORIZATION other; SET ROLE app";
+    client.batch_execute(prelude).unwrap();
+    let is_made = |n: &usize| {
+        let Err(error) = client.batch_execute(&definition(*n)) else { return true };
+        assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED), "{error:?}");
+        false
+    };
+    let made = (0..700).take_while(is_made).count();
+    cluster.stop_node(0, Signal::TERM);
+    start_node_within(&mut cluster, 0, 256 << 10, "--cache 16MiB --threads 2");
+    let mut client = cluster.connect(0);
+    let scratch = "SELECT count(*) FROM pg_class WHERE oid = 'scratch'::regclass";
+    assert_eq!(number(&mut client, scratch), 1);
+    for sql in [
+        "SET ROLE other; CREATE TABLE t (id int PRIMARY KEY); RESET ROLE",
+        "DROP TABLE scratch",
+        "BEGIN; DROP SCHEMA app CASCADE; ROLLBACK",
+        removal,
+    ] {
+        client.batch_execute(sql).expect(sql);
+    }
+    made
+}
+
+#[test]
+fn many_wide_routines_leave_the_catalogs_readable() {
+    let columns = Vec::from_iter((0..1600).map(|n| format!("c{n:062} int"))).join(",");
+    let wide = |n| {
+        format!("CREATE FUNCTION f{n}() RETURNS TABLE ({columns}) LANGUAGE plpgsql AS 'BEGIN END'")
+    };
+    assert_eq!(
+        crowd_the_catalogs(wide, "REASSIGN OWNED BY app TO other; DROP OWNED BY other"),
+        700
+    );
+}
+
+#[test]
+fn a_role_is_refused_before_its_definitions_close_the_catalogs() {
+    let checks = Vec::from_iter((0..1000).map(|n| format!("CONSTRAINT c{n:062} CHECK (true)")));
+    let made = crowd_the_catalogs(
+        |n| format!("CREATE TABLE t{n} ({})", checks.join(",")),
+        "DROP OWNED BY app",
+    );
+    assert!((20..200).contains(&made), "{made}");
+}

@@ -76,6 +76,8 @@ pub struct Access {
     pub(crate) private: heap::Cached<Definitions>,
     /// Its last list since then, with which its next one shares the committed definitions.
     pub(crate) own_list: RefCell<Option<crate::Listed>>,
+    /// What it has added towards the [quota](crate::outline::quota).
+    pub(crate) growth: RefCell<crate::outline::quota::Tally>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
     /// What has been changed within [`Access::watching`].
@@ -102,6 +104,7 @@ impl Access {
             changes: Cell::default(),
             private: heap::Cached::default(),
             own_list: RefCell::default(),
+            growth: RefCell::default(),
             recording: RefCell::default(),
             watched: RefCell::default(),
             row_types: RefCell::default(),
@@ -121,6 +124,7 @@ impl Access {
         if self.generation.take().is_some() {
             self.private.empty();
             self.own_list.take();
+            self.growth.take();
             self.directory.borrow_mut().0 = None;
         }
     }
@@ -207,7 +211,7 @@ impl Access {
 
     /// The schema that an entry of the search path stands for, if it may be used.
     pub(crate) fn schema_in_path(&self, directory: &Directory, name: &str) -> Option<Oid> {
-        baton_values::meter::spend(directory.schemas.len());
+        baton_values::meter::spend(64);
         let name = if name == "$user" { &directory.role(self.role())?.name } else { name };
         let schema = directory.schema_named(name)?;
         self.require_on_schema(schema, Privileges::USAGE).ok().map(|()| schema.oid)

@@ -110,6 +110,7 @@ impl Access {
         }
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
         self.require_room(what, old.as_ref(), &relation)?;
+        self.note_growth(old.as_ref(), &relation);
         self.note_change(relation.oid, || {
             [old.clone(), Some(relation.clone())].map(|it| it.map(Definition::Relation))
         });

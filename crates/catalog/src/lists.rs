@@ -39,6 +39,12 @@ impl Listed {
         }
     }
 
+    pub(crate) fn outline_sizes(&self) -> impl Iterator<Item = (Oid, usize)> {
+        let relations = self.relations.shelves.values().flat_map(|shelf| &shelf.relations);
+        let routines = self.routine_entries.iter().map(|it| it.outline_size());
+        relations.map(|it| it.outline_size()).chain(routines)
+    }
+
     pub fn all_omitted(&self) -> impl Iterator<Item = &Omitted> {
         let of_routines = self.routine_entries.iter().filter_map(|it| it.omitted.as_deref());
         self.relations.all_omitted().chain(of_routines)

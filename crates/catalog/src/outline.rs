@@ -3,16 +3,20 @@
 //! Definitions may together be far larger than a node's memory, and every drop needs a list. So lists
 //! have a huge definition only in *outline*, and once they have used up their allowance, all but the
 //! smallest. An outline has the definition's kind, names, rights, trees and constraints, and a routine's
-//! signature. It has no columns, comments, bounds, settings or SQL.
+//! signature. It has no columns, not even those of `RETURNS TABLE`, and no comments, bounds, settings or SQL.
+
+pub(crate) mod quota;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use baton_model::heap;
 use baton_values::Oid;
 
-use crate::{ColumnDefault, Key, Relation, Routine, StoredSql, Table, Trigger, stored_sql};
+use crate::{
+    ColumnDefault, Key, ParameterMode, Relation, Routine, StoredSql, Table, Trigger, stored_sql,
+};
 
 /// A record of up to so many bytes is hardly larger than its outline.
 const ALWAYS_WHOLE: usize = 512;
@@ -37,26 +41,45 @@ pub(crate) struct Entry<T> {
     pub omitted: Option<Box<Omitted>>,
     /// Its part of [`WHOLE_BYTES`].
     bytes: usize,
+    outline_bytes: OnceLock<usize>,
 }
 
 impl<T: Listable> Entry<T> {
     /// For a definition that takes so many bytes as a record, and so many in memory.
-    pub fn new(mut definition: T, stored: usize, bytes: usize) -> Self {
+    pub fn new(definition: T, stored: usize, bytes: usize) -> Self {
         let has_room = WHOLE_BYTES.load(Relaxed) + bytes <= heap::for_work() / 8;
         if stored <= ALWAYS_WHOLE || stored < NEVER_WHOLE && has_room {
             WHOLE_BYTES.fetch_add(bytes, Relaxed);
-            return Self { definition, omitted: None, bytes };
+            return Self { definition, omitted: None, bytes, outline_bytes: OnceLock::new() };
         }
         baton_host::rare!("catalog: a definition is listed in outline");
-        let uses = Vec::from_iter(BTreeSet::from_iter(definition.uses()));
-        let enums = definition.sql().into_iter().flat_map(StoredSql::enums).collect();
-        let omitted = Omitted { uses, enums, columns: definition.cut_to_outline() };
-        Self { definition, omitted: Some(omitted.into()), bytes: 0 }
+        let ((definition, omitted), bytes) = heap::weigh(|| outline_of(&definition));
+        Self { definition, omitted: Some(omitted), bytes: 0, outline_bytes: bytes.into() }
+    }
+
+    /// Its owner, and its [`outline_bytes`].
+    pub fn outline_size(&self) -> (Oid, usize) {
+        let bytes = self.outline_bytes.get_or_init(|| outline_bytes(&self.definition));
+        (self.definition.owner(), *bytes)
     }
 
     pub fn uses(&self) -> Vec<Oid> {
         self.omitted.as_ref().map_or_else(|| self.definition.uses(), |it| it.uses.clone())
     }
+}
+
+/// It is cut from a copy, whose lists have no spare capacity.
+fn outline_of<T: Listable>(whole: &T) -> (T, Box<Omitted>) {
+    let uses = Vec::from_iter(BTreeSet::from_iter(whole.uses()));
+    let enums = whole.sql().into_iter().flat_map(StoredSql::enums).collect();
+    let mut outline = whole.clone();
+    let columns = outline.cut_to_outline();
+    (outline, Box::new(Omitted { uses, enums, columns }))
+}
+
+/// The least memory that a whole definition takes in a list.
+pub(crate) fn outline_bytes(whole: &impl Listable) -> usize {
+    heap::weigh(|| outline_of(whole)).1
 }
 
 impl Omitted {
@@ -71,7 +94,9 @@ impl<T> Drop for Entry<T> {
     }
 }
 
-pub(crate) trait Listable {
+pub(crate) trait Listable: Clone {
+    fn owner(&self) -> Oid;
+
     fn sql(&self) -> Vec<&StoredSql>;
 
     /// The objects that it depends on, other than as its schema, its owner, its parent, or by a foreign key.
@@ -93,6 +118,10 @@ fn erase(sql: &mut StoredSql) {
 }
 
 impl Listable for Relation {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+
     fn sql(&self) -> Vec<&StoredSql> {
         stored_sql(self)
     }
@@ -170,6 +199,10 @@ fn cut_parts(table: &mut Table) {
 }
 
 impl Listable for Arc<Routine> {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+
     fn sql(&self) -> Vec<&StoredSql> {
         self.parameters.iter().flat_map(|it| &it.default).chain(self.statements()).collect()
     }
@@ -180,6 +213,8 @@ impl Listable for Arc<Routine> {
 
     fn cut_to_outline(&mut self) -> usize {
         let Routine { header, parameters, body, standard_body, settings, .. } = Arc::make_mut(self);
+        parameters.retain(|it| it.mode != ParameterMode::Table);
+        parameters.shrink_to_fit();
         parameters.iter_mut().flat_map(|it| &mut it.default).for_each(erase);
         (header.comment, *body, *standard_body, *settings) = Default::default();
         0

@@ -248,10 +248,13 @@ impl Access {
 
     /// Call this before the transaction commits.
     pub async fn finish_changes(&self) -> Result<()> {
-        if self.has_changes() && !self.store().postponed().await?.is_empty() {
+        if !self.has_changes() {
+            return Ok(());
+        }
+        if !self.store().postponed().await?.is_empty() {
             self.lock_directory().await?;
         }
-        Ok(())
+        Box::pin(self.require_quota()).await
     }
 
     /// The directory is locked, and [`Access::directory`] shows the changes already.

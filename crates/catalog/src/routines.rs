@@ -146,6 +146,7 @@ impl Access {
         }
         let what = format_args!("{} \"{}\"", routine.kind(), routine.name);
         self.require_room(what, old, &routine)?;
+        self.note_growth(old.cloned().map(Arc::new).as_ref(), &Arc::new(routine.clone()));
         if let Some(old) = old {
             self.list_overload(old, false).await?;
         }

@@ -10,6 +10,8 @@ const OBJECTS: &str = "CREATE ROLE clerk; CREATE ROLE named; CREATE ROLE default
     CREATE TYPE pair AS (x int, y mood);
     CREATE FUNCTION twice(n int, m int DEFAULT 2) RETURNS int IMMUTABLE RETURN n * m;
     CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql SET a.b = 1 AS 'BEGIN RETURN new; END';
+    CREATE FUNCTION listed(n int) RETURNS TABLE (m mood, k positive) LANGUAGE sql
+        AS 'SELECT NULL::mood, 1::positive';
     CREATE FUNCTION who(r regrole DEFAULT 'defaulted') RETURNS int RETURN 1;
     CREATE TABLE parent (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n positive, p pair, s serial);
     CREATE TABLE child (id int REFERENCES parent, m mood DEFAULT 'a', r regrole DEFAULT 'named',
@@ -26,7 +28,8 @@ const OBJECTS: &str = "CREATE ROLE clerk; CREATE ROLE named; CREATE ROLE default
     COMMENT ON COLUMN child.m IS 'k'; COMMENT ON INDEX parent_pkey IS 'i';
     COMMENT ON TRIGGER fires ON child IS 't'; COMMENT ON CONSTRAINT child_id_check ON child IS 'n'";
 const DEFINITIONS: &str = "TYPE pair, FUNCTION twice, FUNCTION fired, FUNCTION total, FUNCTION who,
-    TABLE parent, TABLE child, VIEW summary, TABLE whole, TABLE part, SEQUENCE parent_s_seq";
+    FUNCTION listed, TABLE parent, TABLE child, VIEW summary, TABLE whole, TABLE part,
+    SEQUENCE parent_s_seq";
 
 /// Each has a catalog, and what it asks about every object in that.
 const DESCRIPTIONS: [(&str, &str); 5] = [
