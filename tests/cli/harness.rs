@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use postgres::{Client, NoTls};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 pub const SECRET: &str = "the tests' secret";
 pub const PASSWORD: &str = "first password";
@@ -110,11 +110,30 @@ pub fn number(client: &mut Client, query: &str) -> i64 {
     client.query_one(query, &[]).unwrap().get(0)
 }
 
-pub struct Process(pub Child);
+pub struct Process(pub Child, pub Stretches);
+
+/// A test fails if one of its processes computes for too long without yielding, outside the meter. Only
+/// processor time counts, so a busy machine doesn't matter.
+pub struct Stretches {
+    file: NamedTempFile,
+    pub longest_ms: u64,
+}
+
+impl Drop for Stretches {
+    fn drop(&mut self) {
+        let all = std::fs::read_to_string(&self.file).unwrap();
+        let longest = all.lines().map(|it| it.parse().unwrap()).max().unwrap_or(0);
+        assert!(
+            longest <= self.longest_ms || std::thread::panicking(),
+            "a process computed for {longest} ms, unmetered and without yielding"
+        );
+    }
+}
 
 impl Process {
     pub fn start(command: &mut Command) -> Self {
-        Self(command.spawn().unwrap())
+        let stretches = Stretches { file: NamedTempFile::new().unwrap(), longest_ms: 500 };
+        Self(command.env("BATON_TEST_STRETCHES", stretches.file.path()).spawn().unwrap(), stretches)
     }
 
     /// A `STOP` is awaited: one thread takes it, and the others run on until that one gets a core.

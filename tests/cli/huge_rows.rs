@@ -4,9 +4,16 @@ use std::io::{Read, Write};
 
 use crate::harness::{Cluster, number};
 
+/// One of the largest values that the limits allow takes about half a second in one stretch.
+fn start() -> Cluster {
+    let mut cluster = Cluster::start(1);
+    cluster.nodes[0].process.as_mut().unwrap().1.longest_ms = 2000;
+    cluster
+}
+
 #[test]
 fn a_huge_row_is_updated_by_rivals_and_comes_back_whole_in_each_format() {
-    let cluster = Cluster::start(1);
+    let cluster = start();
     let mut client = cluster.connect(0);
     let content = Vec::from_iter((0..5_000_000u32).flat_map(u32::to_le_bytes));
     let table = "CREATE TABLE t (id int PRIMARY KEY, n int, content bytea, note text, tags date[])";
@@ -44,7 +51,7 @@ fn a_huge_row_is_updated_by_rivals_and_comes_back_whole_in_each_format() {
 
 #[test]
 fn the_largest_array_of_times_is_dumped_and_loaded_in_the_sessions_zone() {
-    let cluster = Cluster::start(1);
+    let cluster = start();
     let mut client = cluster.connect(0);
     let item = "\"2020-01-02 03:04:05.678901\"";
     let line = format!("{{{}}}\n", vec![item; 4_000_000].join(","));

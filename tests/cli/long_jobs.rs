@@ -1,5 +1,7 @@
 //! Jobs that visit every row leave their worker to others now and then.
 
+mod crowds;
+
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;

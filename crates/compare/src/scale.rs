@@ -1,5 +1,6 @@
 //! Makes each list of a statement ever longer, and gives each function huge arguments. Every
 //! statement must be answered, with an error or not, and the other sessions of its node must go on.
+//! Last it reads and changes a large catalog, where nothing may be refused.
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
@@ -17,6 +18,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const TIMEOUT_MS: u32 = 600;
 /// Each is just within one of the limits on a statement.
 const LENGTHS: [usize; 6] = [190, 1_590, 5_900, 28_000, 70_000, 250_000];
+/// How many roles, schemas, tables, routines and publications make a large catalog.
+const CROWD: usize = 2000;
 /// A node has two workers, and gives new sessions to each in turn.
 const BYSTANDERS: usize = 2;
 
@@ -39,7 +42,7 @@ pub struct Options {
     /// Make only one in this many of the calls.
     #[arg(long, default_value_t = 1)]
     one_in: usize,
-    /// Send only the statements that contain this.
+    /// Send only the statements that contain this. `crowd` stands for the large catalog.
     #[arg(long, default_value = "")]
     only: String,
 }
@@ -103,10 +106,11 @@ async fn watch(
     node: &Config,
     bystanders: &[(Connection, String)],
     sql: String,
+    timeout_ms: u32,
 ) -> anyhow::Result<(String, Duration)> {
     let is_done = Cell::new(false);
     let greedy = async {
-        let state = send(node, SCHEMA, TIMEOUT_MS, &["BEGIN".into(), sql]).await;
+        let state = send(node, SCHEMA, timeout_ms, &["BEGIN".into(), sql]).await;
         is_done.set(true);
         state
     };
@@ -152,7 +156,7 @@ async fn try_case(
 ) -> anyhow::Result<()> {
     for &length in case.lengths {
         let (sql, start) = (expand(&case.text, length), Instant::now());
-        let (state, wait) = watch(node, bystanders, sql).await.context(length)?;
+        let (state, wait) = watch(node, bystanders, sql, TIMEOUT_MS).await.context(length)?;
         // A line with a slip in it would test nothing.
         let must_make_sense = length == LENGTHS[0] && !case.text.ends_with("-- refused");
         ensure!(!must_make_sense || !state.starts_with(['0', '4']), "it gets {state}");
@@ -183,6 +187,41 @@ async fn try_cases(
     Ok(failures)
 }
 
+/// Makes a large catalog, and counts the statements that fail on it.
+async fn try_crowd(node: &Config, owner: &Connection) -> anyhow::Result<usize> {
+    let parts = include_str!("scale_crowd.txt").split("\n\n").map(lines);
+    let (making, trials, removal) = parts.collect_tuple().expect("three parts");
+    for line in making {
+        owner.must(&expand(line, CROWD)).await?;
+    }
+    let tables =
+        "SELECT oid::regclass::text FROM pg_class WHERE oid < 16384 AND relname <> 'pg_authid'";
+    let tables = owner.0.query(tables, &[]).await?;
+    let readings = tables.iter().cartesian_product(["NONE", "crowd_web"]).map(|(table, role)| {
+        format!("SET ROLE {role}; SELECT count(*) FROM {}", table.get::<_, &str>(0))
+    });
+    let (mut bystanders, mut failures) = (seat_bystanders(node, 0).await?, 0);
+    for line in readings.chain(trials.map(String::from)) {
+        let start = Instant::now();
+        match watch(node, &bystanders, expand(&line, CROWD), 0).await {
+            Ok((state, wait)) if state == "success" => {
+                if start.elapsed() > Duration::from_millis(300) {
+                    println!("{:.1?}, bystander {wait:.1?}: {line}", start.elapsed());
+                }
+            }
+            other => {
+                println!("FAILED: {other:?}: {line}");
+                failures += 1;
+                bystanders = seat_bystanders(node, 0).await?;
+            }
+        }
+    }
+    for line in removal {
+        owner.must(&expand(line, CROWD)).await?;
+    }
+    Ok(failures)
+}
+
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let nodes = nodes(&options.baton);
     let owner = Connection::open(&nodes[0], SCHEMA).await?;
@@ -201,6 +240,10 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let lanes = nodes.iter().enumerate().map(|node| try_cases(node, &cases));
     let failures = try_join_all(lanes).await?.iter().sum::<usize>();
     println!("{failures} of {count} cases failed");
+    let failures = match "crowd".contains(&options.only) {
+        true => failures + try_crowd(&nodes[0], &owner).await?,
+        false => failures,
+    };
     ensure!(failures == 0, "some statements harmed their node");
     owner.close(SCHEMA).await
 }

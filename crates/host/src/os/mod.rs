@@ -7,6 +7,7 @@ mod lulls;
 mod names;
 mod net;
 mod progress;
+mod stretches;
 mod threads;
 mod transfers;
 mod vigil;
@@ -33,6 +34,11 @@ static STARTED: LazyLock<(Instant, std::time::Instant)> =
 /// The least that the clock reads. It is far from zero so that callers can subtract from it.
 const FIRST_READING: u64 = 1 << 50;
 
+fn thread_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().expect("a thread's time is not negative")
+}
+
 pub struct Os;
 
 impl Platform for Os {
@@ -50,8 +56,11 @@ impl Platform for Os {
     }
 
     fn processor_time(&self) -> std::time::Duration {
-        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        time.try_into().expect("a thread's time is not negative")
+        // Only the meter asks in the midst of a computation.
+        if crate::SIMULATION && crate::is_computing() {
+            stretches::end();
+        }
+        thread_time()
     }
 
     fn resident_bytes(&self) -> Option<u64> {

@@ -96,7 +96,7 @@ pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
         WORK_BEGAN.set(WORK_BEGAN.get().or_else(|| Some(Instant::now())));
         super::progress::count_turn();
         TURNS.set(TURNS.get().saturating_add(1));
-        task.as_mut().poll(cx)
+        super::stretches::watched(|| task.as_mut().poll(cx))
     })
     .await;
 }
