@@ -18,7 +18,8 @@ A database that 0.9.0 has filled in another way, such as by the names of checks,
 must find an object's users, and they are stored nowhere but in the definitions.
 
 One transaction that alters many such tables can still get `53200`: on a node of 256 MiB, after 24 to 47 tables of 1,000 checks each. What it
-keeps of them was not traced. Dropping them all in one transaction works.
+keeps of them was not traced. Dropping them all in one transaction works. But each drop reads again every routine that its own transaction
+has changed, so `DROP OWNED` right after a `REASSIGN OWNED` of 700 wide ones had not ended after two minutes. With a commit in between it takes seconds.
 
 **Test:** `many_wide_routines_leave_the_catalogs_readable` and `a_role_is_refused_before_its_definitions_close_the_catalogs` in `tests/cli/memory.rs`.
 

@@ -397,7 +397,7 @@ fn many_wide_routines_leave_the_catalogs_readable() {
         format!("CREATE FUNCTION f{n}() RETURNS TABLE ({columns}) LANGUAGE plpgsql AS 'BEGIN END'")
     };
     assert_eq!(
-        crowd_the_catalogs(wide, "REASSIGN OWNED BY app TO other; DROP OWNED BY other"),
+        crowd_the_catalogs(wide, "REASSIGN OWNED BY app TO other; COMMIT; DROP OWNED BY other"),
         700
     );
 }
