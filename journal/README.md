@@ -239,3 +239,43 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [`baton finalize` overwrote right generated values](bugs/finalize-overwrites-generated-values.md)
 - [`baton check` misses shifted functions beside a generated column](bugs/check-misses-shifted-functions.md)
 - [A change between `char`, `varchar` and `text` changed how a check treated spaces](bugs/retype-changes-padding.md)
+- [A minority commits for a moment if the partition comes link by link](bugs/minority-commits-after-a-gradual-cut.md)
+- [A slot's creation or drop reports an error, and has happened](bugs/failed-slot-creation-leaves-a-slot.md)
+- [The audit log has no replication commands](bugs/audit-misses-replication-commands.md)
+- [A vanished client keeps its locks if bytes to it are unacknowledged](bugs/vanished-client-keeps-its-locks.md)
+- [A spared node is still given roles that others wait for](bugs/spared-node-inherits-all-sessions.md)
+- [A restarted node and the others move a spared node's buckets to and fro](bugs/joiner-and-members-fight-over-buckets.md)
+- [One short stall gets a sound node spared](bugs/one-stall-spares-a-sound-node.md)
+- [The feed falls behind a load of additions, and its lag doesn't show that](bugs/feed-of-additions-falls-behind.md)
+- [A brief table lock turns additions into a convoy](bugs/brief-ddl-makes-additions-a-convoy.md)
+- [Additions to a hot row stay slow after a surge](bugs/hot-account-stays-down-after-a-surge.md)
+- [One row takes only about 70 additions for each round trip](bugs/additions-to-one-row-have-a-cap.md)
+- [After one overtaken tick, every batch of a busy node ticks twice](bugs/second-ticks-never-end.md)
+- [A lost replica adds a round trip to most commits](bugs/lost-replica-slows-every-commit.md)
+- [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)
+- [The parts of a restore refuse their plan while the archive runs](bugs/plan-of-a-running-archive-is-refused.md)
+- [A node accepts a row that no node of its size can stream](bugs/accepted-row-blocks-the-stream.md)
+- [Publishing makes an update of a huge row fail](bugs/published-row-cannot-be-updated.md)
+- [A consumer that confirms ahead of its stream gets an error of damage](bugs/early-confirmation-looks-like-damage.md)
+- [A temporary slot outlasts an error of its session](bugs/temporary-slot-outlasts-an-error.md)
+- [A stream shows as a transaction that never ends](bugs/stream-holds-the-outbox-mark.md)
+- [A slot in doubt raises no alert](bugs/slot-in-doubt-raises-no-alert.md)
+- [A consumer that is far behind shows as `streaming`](bugs/lagging-consumer-looks-caught-up.md)
+- [A slot's exported snapshot is in no view, and under no timeout](bugs/exported-snapshot-shows-nowhere.md)
+- [The cluster page blames the surviving node, and has other faults](bugs/page-blames-the-surviving-node.md)
+- [A busy listener is reset as if it still held locks](bugs/busy-listener-is-cut-off.md)
+- [A proxied listener that pauses in a long result loses its place](bugs/slow-listener-loses-its-place.md)
+- [A proxied listener with many channels ends when a reply is lost](bugs/listener-of-many-channels-ends.md)
+- [A moment's shortage in the proxy keeps a session from ever moving](bugs/passing-shortage-dooms-a-session.md)
+- [After a long cut, the follower takes its old session for another follower](bugs/long-cut-ends-the-follower.md)
+- [The follower stops at a value that takes over a second to read](bugs/large-value-stops-the-stream.md)
+- [An update can't return the parameter that it stores in a `varchar`](bugs/returned-parameter-is-refused.md)
+- [A missing form of a function looks like a typing mistake](bugs/refused-forms-look-like-typos.md)
+- [A cancelled statement runs again if it was pipelined behind a commit](bugs/cancel-behind-a-commit-runs-again.md)
+- [Two `VACUUM FULL`s at once can reset a client while there is a slot](bugs/two-vacuums-reset-a-client.md)
+- [A session that is idle through `baton finalize` stays tied to its node](bugs/finalize-leaves-an-idle-session-tied.md)
+- [A damaged block set the time back](bugs/damaged-time-sets-the-clock-back.md)
+- [One role could make the audit log lose others' entries](bugs/one-denial-floods-the-audit-log.md)
+- [Damage to notes that nobody needed lost every slot, or ended all backups](bugs/spent-notes-lose-every-slot.md)
+- [Publishing starved, and held others up while it waited](bugs/publishing-waits-while-it-holds-others-up.md)
+- [One role's definitions made the catalogs unreadable](bugs/many-routines-close-the-catalogs.md)

@@ -8,6 +8,6 @@
 
 **Cause:** Read, and not proved by a patch. `read_past_rows` in `crates/transactions/src/feed/sums.rs` fetches the rows' leaves one after another, about one for each 64 rows, which fits the rate. An older note's leaf is likelier to have left its node, so the lag feeds itself.
 
-**Fix:** Open, and not yet tried. The leaves could be fetched side by side, or the adder could note a cold row itself. The age of what is sealed should be a metric. The second case's cause [has been fixed](position-waits-for-later-commits.md), and rounds were made cheaper with it, but neither case has been run since. A call for the position still waits for the backlog that it finds.
+**Fix:** Open, and not yet tried. The leaves could be fetched side by side, or the adder could note a cold row itself. The age of what is sealed should be a metric. The cause that was read for the second case, a moving target, [has been fixed](position-waits-for-later-commits.md), and rounds were made cheaper with it, but that case still fails. In one run of a debug build on crowded cores, the calls were waiting after 93 s, though the stream had had all earlier commits for the last 21 s. That was not traced, and the first case was not run again.
 
 **Test:** None in CI. The case judges a speed, on a simulated network that needs root and quiet cores.
