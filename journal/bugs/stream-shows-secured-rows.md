@@ -10,7 +10,7 @@
 
 **Fix:** After each fetch, the sender also looks up each table that it is about to send, and its parent. That comes after the commits of all that it has fetched, and takes no lock. Having the DDL wait for the partitions' writers would have mended only the second case.
 
-A table that was secured after a write and then dropped is judged by the write, since nothing is left of its definition.
+A table that was secured after a write and then dropped is judged by the write, since nothing is left of its definition. [A later fix](retired-partition-shows-secured-rows.md) made that record right for partitions.
 
 **Test:** `feed_policies.rs` in `crates/sql/tests/sessions`.
 

@@ -5,6 +5,7 @@ use crate::harness::*;
 
 const SCHEMA: &str = "CREATE USER u REPLICATION; CREATE TABLE plain (id int);
     CREATE TABLE m (id int) PARTITION BY RANGE (id); CREATE TABLE m1 PARTITION OF m DEFAULT";
+const SECURE: &str = "ALTER TABLE m ENABLE ROW LEVEL SECURITY";
 const REFUSED: &str = "ERROR:  42501";
 
 #[test]
@@ -25,7 +26,7 @@ fn rows_from_before_a_table_got_row_security_are_refused_while_it_has_that() {
 }
 
 #[test]
-fn a_running_stream_refuses_a_partition_whose_parent_was_secured_beside_its_writer() {
+fn a_running_stream_refuses_a_partition_whose_parent_was_secured_after_the_write() {
     baton_simhost::run(1, async {
         let (one, other, mut session) = published(&Cluster::new(), SCHEMA).await;
         let login = [("user", "u"), ("database", "baton"), ("replication", "database")];
@@ -36,9 +37,8 @@ fn a_running_stream_refuses_a_partition_whose_parent_was_secured_beside_its_writ
         while !consumer.next_reply().await.contains("1234567") {}
 
         let mut writer = one.connect().await;
-        writer.run("BEGIN; INSERT INTO m1 VALUES (2)").await;
-        session.run("ALTER TABLE m ENABLE ROW LEVEL SECURITY").await;
-        writer.run("INSERT INTO m1 VALUES (7654321); COMMIT").await;
+        writer.run("BEGIN; INSERT INTO m1 VALUES (7654321)").await;
+        writer.run("ALTER TABLE m ENABLE ROW LEVEL SECURITY; COMMIT").await;
         loop {
             let reply = consumer.next_reply().await;
             assert!(!reply.contains("7654321"), "a hidden row is sent");
@@ -47,4 +47,35 @@ fn a_running_stream_refuses_a_partition_whose_parent_was_secured_beside_its_writ
             }
         }
     });
+}
+
+#[test]
+fn a_row_that_was_written_under_a_secured_parent_is_refused_when_nothing_else_shows_that() {
+    for retire in [
+        "DROP TABLE m1",
+        "ALTER TABLE m DETACH PARTITION m1",
+        "ALTER TABLE m DISABLE ROW LEVEL SECURITY",
+    ] {
+        let story = |bug| {
+            with_bug(bug, async move {
+                let (one, other, mut session) = published(&Cluster::new(), SCHEMA).await;
+                let (mut open, mut next) = (one.connect().await, other.connect().await);
+                open.run("BEGIN; INSERT INTO m1 VALUES (1)").await;
+                next.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+                session.run("SET lock_timeout = 1000").await;
+                session.send([query(SECURE)]);
+                if session.answer().await.contains("55P03") {
+                    open.run("ROLLBACK").await;
+                    session.run(SECURE).await;
+                    next.run("INSERT INTO m1 VALUES (2); COMMIT").await;
+                } else {
+                    open.run("INSERT INTO m1 VALUES (2); COMMIT").await;
+                }
+                session.run(retire).await;
+                drain_as(&other, "u", "p").await
+            })
+        };
+        assert_eq!(story(None), REFUSED, "{retire}");
+        assert!(story(Some("feed-writers-outlast-a-securing")).contains("+m1:2"), "{retire}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use baton_catalog::{Column, ColumnDefault, Relation, Table};
 use baton_syntax::{ColumnChange, ConstraintKind, TableChange};
+use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::inherit::{is_same, pass_on_switches};
@@ -129,6 +130,9 @@ pub(in crate::ddl) async fn alter_table(
     }
     Box::pin(alter::run(env, table, changes)).await?;
     let parent = env.access.table(table.oid, lock).await?;
+    if parent.security.is_enabled && !table.security.is_enabled {
+        keep_recording_writers_out(env, table).await?;
+    }
     for oid in table.staying_partitions().filter(|_| repeated.contains(&true)) {
         // Each partition would get a sequence of its own.
         let added = &parent.columns[table.columns.len()..];
@@ -150,6 +154,16 @@ pub(in crate::ddl) async fn alter_table(
         }
     }
     super::pass_on(env, table, lock, only).await
+}
+
+/// A partition's writer tells the feed only at its first change whether the parent has row security.
+async fn keep_recording_writers_out(env: &Env, parent: &Table) -> Result<()> {
+    if env.access.is_captured().await? && !baton_host::planted!("feed-writers-outlast-a-securing") {
+        for oid in parent.partitions() {
+            env.access.by_oid(oid, TableLock::ShareRowExclusive, Wait::Block).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether a change of a parent is to be made in each partition too. Constraints are copied instead.
