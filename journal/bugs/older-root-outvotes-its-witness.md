@@ -24,4 +24,4 @@ One wanted rollback still needs no operator: the server has seen a life that a l
 
 **What no system can know:** Until the witness is back, the root and the other servers are byte for byte those of a database that has only restarted.
 
-**Cost:** More wanted rollbacks stop the root once, if a server has missed them: those that undo no admission, those after which the root has restarted again, and all below level 4, where a server doesn't store the last life. Each admission costs every block server one save. A server remembers a run only after about 5 s, so a lost run that admitted a node and ended sooner can still pass for wanted.
+**Cost:** More wanted rollbacks stop the root once, if a server has missed them: those that undo no admission, those after which the root has restarted again, and those that a server of 0.9.0 has missed, since it doesn't store the last life. Each admission costs every block server one save. A server remembers a run only after about 5 s, so a lost run that admitted a node and ended sooner can still pass for wanted.

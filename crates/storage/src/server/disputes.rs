@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use baton_host::disk::{self, ALIGNMENT};
-use baton_host::{blocking, random_u64, rare};
+use baton_host::{blocking, planted, random_u64, rare};
 use baton_model::{LifeId, View};
 use serde::{Deserialize, Serialize};
 
@@ -101,7 +101,14 @@ impl Service {
         let were_others_put_back = dispute.last_life > self.check_ins.last_life
             && dispute.seen_by_blocks[seat].is_some_and(|it| !self.history.has_run(&it))
             && self.check_ins.is_trusted_in(map);
-        let is_wanted = were_others_put_back || self.is_overruled(folder);
+        // A rebuilt mirror lacks the note, but has the lives of rule 4. With block servers, only an
+        // epoch skips any others.
+        let last_known = dispute.last_life.max(self.last_skipped_life());
+        let has_missed_an_acceptance = dispute.last_life > LifeId(0)
+            && decree.view.last_life.has_skipped_since(last_known)
+            && !planted!("rebuilt-mirrors-forget-an-acceptance");
+        let is_wanted =
+            were_others_put_back || has_missed_an_acceptance || self.is_overruled(folder);
         Some(self.is_whole() && is_ours && is_older && !is_wanted)
     }
 

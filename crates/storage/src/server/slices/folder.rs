@@ -124,9 +124,8 @@ impl Folder {
         if record.level < Level::SECOND {
             (record.served_at, record.root_addresses) = Default::default();
         }
-        if record.level >= Level::FOURTH {
-            record.last_life = self.liaison.last_life().max(record.last_life);
-        } else {
+        record.last_life = self.liaison.last_life().max(record.last_life);
+        if record.level < Level::FOURTH {
             record.with_its_root_since = None;
         }
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;

@@ -34,9 +34,10 @@ pub struct Record {
     pub served_at: Option<String>,
     /// Where it then reached the root's mirrors. They too are stored from level 2 on.
     pub root_addresses: Vec<String>,
-    /// The save since which the root has not been found elsewhere, and the last life that it had admitted.
-    /// These two are stored from level 4 on.
+    /// The save since which the root has not been found elsewhere. It is stored from level 4 on.
     pub with_its_root_since: Option<u64>,
+    /// The last life that the root had admitted. It needs no level: release 0.9 drops it, and zero excuses
+    /// no rollback.
     pub last_life: LifeId,
     pub block_size: usize,
     pub extent_blocks: u64,

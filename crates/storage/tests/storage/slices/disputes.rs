@@ -111,3 +111,29 @@ fn a_root_that_is_put_back_and_moved_at_once_is_stopped_too() {
         });
     }
 }
+
+#[test]
+fn mirrors_that_are_rebuilt_keep_to_the_acceptance() {
+    tell(&["rebuilt-mirrors-forget-an-acceptance"], async || {
+        let (mut stage, _) = lose_a_run(3).await;
+        stage.holders[..2].iter().for_each(Holder::restart);
+        assert_admits(&stage).await.kill();
+        stage.holders[2].restart();
+        until_the_root_stops(&stage).await;
+        stage.holders[2].stop();
+        restart_root(&mut stage, true);
+        assert_admits(&stage).await.kill();
+
+        for root in &stage.roots[1..] {
+            root.restart_on(DiskImage::default());
+            pause(10_000).await;
+            root.restart();
+            pause(3000).await;
+        }
+        stage.holders[2].restart();
+        stage.holders[2].exits_with("older").await;
+        pause(1000).await;
+        assert!(stage.roots.iter().all(|root| root.stopped_by().is_none()), "a mirror has stopped");
+        assert_admits(&stage).await.kill();
+    });
+}

@@ -151,10 +151,14 @@ enum Since {
 }
 
 /// Puts all folders back, but for the last server's, and lets the database go on.
-async fn go_on_without_the_last(mirrors: usize, since: Since, leave: fn(Machine)) -> Stage {
+async fn go_on_without_the_last(
+    (mirrors, level): (usize, Level),
+    since: Since,
+    leave: fn(Machine),
+) -> Stage {
     let mut stage =
         if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
-    install(&stage.storage, |view| view.level = Level::FOURTH).await;
+    install(&stage.storage, |view| view.level = level).await;
     stage.write(1..2).await;
     pause(6000).await;
     let snapshots = Vec::from_iter(stage.holders.iter().map(|it| it.machine.disk().image()));
@@ -198,12 +202,14 @@ const ABSENCES: [Absence; 3] = [
 
 #[test]
 fn a_server_that_missed_a_wanted_rollback_only_exits() {
-    for mirrors in [1, 3] {
+    for shape @ (mirrors, _) in
+        [Level::THIRD, Level::FOURTH].into_iter().flat_map(|it| [(1, it), (3, it)])
+    {
         for &(leave, come_back) in &ABSENCES[..2] {
             // Three mirrors that have all restarted may take each other's word in any case.
             let bugs = ["root-believes-a-server-that-it-left-behind"];
             tell(&bugs[..usize::from(mirrors == 1)], move || async move {
-                let stage = go_on_without_the_last(mirrors, Since::ColdStart, leave).await;
+                let stage = go_on_without_the_last(shape, Since::ColdStart, leave).await;
                 come_back(&stage);
                 stage.holders[2].exits_with("put back on purpose").await;
                 stage.holders[..2].iter().for_each(Holder::restart);
@@ -228,7 +234,8 @@ fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident_until_the_oper
     {
         for mirrors in [1, 3] {
             tell(&[], move || async move {
-                let mut stage = go_on_without_the_last(mirrors, since, leave).await;
+                let mut stage =
+                    go_on_without_the_last((mirrors, Level::FOURTH), since, leave).await;
                 come_back(&stage);
                 until_the_root_stops(&stage).await;
                 restart_root(&mut stage, true);
