@@ -39,6 +39,14 @@ None has a case or a test. Each was seen at most a few times, or only read in th
 | A `regclass` of a dropped table stops `baton follow`. | Seen on 0.9.0 |
 | An event trigger whose body names a table with no schema makes `baton follow` refuse a Baton source, since the trial publication has no search path. | Seen on 0.9.0 |
 
+## Upgrades from 0.9.0
+
+| Lead | Evidence |
+| --- | --- |
+| A new node's purge can give an old node `40001`. If a round of 0.9.0 got that while sealing, it would lose every slot. | A sender got it once. No round did in 1,900 purges. |
+| A new node that makes a database on an empty storage server of 0.9.0 makes it at level 4, and that server exits. | Seen twice |
+| Before `baton finalize`, a change of a database's `max_slot_wal_keep_size` should end each ordinary session that had the old value, at its next move. | Read |
+
 ## Not tried
 
 - pgx, Npgsql and sqlx.
