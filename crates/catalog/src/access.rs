@@ -316,7 +316,9 @@ impl Access {
             return Ok(table.map(|table| Named::Relation(Relation::Virtual(table.clone()))));
         }
         let key = store::name_key(schema, name);
+        // A lock on a table that once had the name stays too, which only a weak one may.
         let mut hint = self.cached(|cache| cache.names.get(&key).copied());
+        hint.take_if(|_| mode > TableLock::RowExclusive);
         // The name may pass to another relation while we wait for the lock.
         loop {
             let oid = match hint.take() {
