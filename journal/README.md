@@ -38,6 +38,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [Bounding a log, and its recovery](long-logs.md)
 - [Where the pause goes](failover-pause.md)
 - [Huge pages, faulted in ahead](huge-pages.md)
+- [A compact heap for nodes with little to spare](compact-heap.md)
 - [How threads share a block](pages-and-latches.md)
 - [A cache smaller than its working set](tiny-caches.md)
 
@@ -199,6 +200,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
 - [A table's functions ran with the follower's rights](bugs/check-function-becomes-a-superuser.md)
+- [The follower wrote to whatever had the name](bugs/renamed-table-gets-anothers-rows.md)
 - [Deleting one of two equal rows can stop the follower](bugs/deleted-duplicate-stops-the-follower.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)

@@ -15,4 +15,6 @@ On PostgreSQL a `SECURITY DEFINER` routine was not enough: code can leave a held
 
 **Test:** `test_a_tables_code_runs_as_its_owner`, `test_a_check_may_call_no_more_built_in_functions_than_its_owner`, `test_the_way_back_finds_none_of_the_database_owners_objects` in `tests/clients/test_follow_rights.py`.
 
+**After the fix,** a new tester showed that a superuser's table lent its rights to a lesser role's function on Baton (`superusers-table-lends-its-rights`), and through a domain on PostgreSQL (`domain-lends-the-way-backs-rights`). Dependencies are now followed to any depth, though not into a routine's text. An enum under forced row security, or in a schema that the owner may not use, had closed the way back (`enum-closes-the-way-back`), and is now written directly unless a cast exists. The tests are `test_a_superusers_table_lends_nothing_to_a_function_behind_its_domain` and the one after it. Confined code can still keep an advisory lock (`check-leaves-a-lock`), and a check that reads what its table's owner may not read stops the follower (`owner-cannot-run-its-check`).
+
 **Cost:** Each call of a routine looks the setting up. A check whose function writes stops the follower on Baton. On PostgreSQL such a table costs a `REINDEX` for each statement, and can't have forced row security. Speed was not measured.

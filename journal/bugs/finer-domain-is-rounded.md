@@ -8,7 +8,7 @@
 
 **Cause:** The stream names a domain's base type with no modifier, and the follower kept only that name. It took only types that print a value the same.
 
-**Fix:** A description keeps its types' OIDs, and the source's catalogs give the modifier, and whether a column is generated. The stream may use a type that only pads, since an altered table is compared in the end.
+**Fix:** A description keeps its types' OIDs, and the source's catalogs give the modifier, and whether a column is generated. The stream may use a type that only pads, since an altered table is compared in the end. `double precision` does not count for `real`, whose text it reads as another number (`widened-column-gets-other-values`).
 If the domain has been dropped before the follower gets there, only its base is known, and the cut-over's comparison must find a difference.
 
 **Test:** `test_a_column_that_would_change_a_value_stops_it`, `test_a_column_may_get_a_wider_scale_on_the_target_first` in `tests/clients/test_follow_exactness.py`.

@@ -13,4 +13,7 @@ The stream has no columns' numbers, so they come from the source's catalogs as t
 
 **Test:** `test_a_name_that_has_gone_to_another_on_the_source_stops_it` and the two after it in `tests/clients/test_follow_exactness.py`. `test_changes_that_were_undone_are_noticed` now expects equal rows after a swap of tables or schemas, where it expected the cut-over to find them wrong.
 
+**After the fix,** a new tester showed that a table which was made, written and renamed while the follower was behind was paired by its old name (`late-follower-fills-a-namesake`). It is now paired by the name that it has by then, as `test_a_table_that_the_follower_never_saw_keeps_its_rows` shows.
+**Left:** a follower that is behind a swap of columns, or a drop and an addition of one name, on both sides, writes the earlier changes by the new names (`late-follower-fills-a-new-column`). The cut-over refuses then. The record would need each description's numbers, which the stream lacks, and can't tell two equal descriptions apart. `test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones` is expected to fail.
+
 **Cost:** PostgreSQL describes a table again after each `ANALYZE`, and the batch that has that description now runs by itself.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from bugs import open_bug
 from cluster import Node, own_processes
 from moving import Move, ask, contents, holding, promote, session
 from test_follow import SMALL, move, publisher, subscribers
@@ -265,6 +266,56 @@ def test_expressions_and_privileges_are_compared(move: Move, is_made_later: bool
     assert [it for it in CHANGES.values() if it not in said] == [], said
     ask(move.target, *changes)
     move.run("--finish")
+
+
+# Each has two spellings, of which a plan or the bare words would show no difference.
+ALIKE = [
+    ("CREATE POLICY @ ON t USING (id IN (SELECT id FROM {}.m))", "north", "south"),
+    ("CREATE VIEW @ AS SELECT id FROM t LIMIT {}", "1", "2"),
+    ("CREATE VIEW @ AS SELECT count(*) FILTER (WHERE id {} 1) n FROM t", "<", ">"),
+    ("ALTER TABLE t ADD CONSTRAINT @ CHECK (amount::numeric(9, {}) > 0)", "1", "2"),
+    ("CREATE FUNCTION @(x numeric) RETURNS numeric RETURN x * {}", "1.05", "2.05"),
+    ("CREATE FUNCTION @(x int) RETURNS int RETURN {} * 2", "(x + 1)", "x + 1"),
+    ("CREATE FUNCTION @(x int) RETURNS bool RETURN x IN (1, {}) OR x BETWEEN 4 AND 5", "2", "3"),
+    ("CREATE FUNCTION @() RETURNS int SET {}.t = 1 RETURN 1", "app", "other"),
+    ("CREATE UNIQUE INDEX @ ON t ((id + 1), (amount + {}))", "1", "2"),
+    ("CREATE TABLE @ (id int PRIMARY KEY, v varchar(9) DEFAULT {})", "NULL", "'x'"),
+]
+
+
+def test_only_what_is_the_same_counts_as_the_same(move: Move) -> None:
+    schema = "CREATE SCHEMA {0}; CREATE TABLE {0}.m (id int PRIMARY KEY)".format
+    ask(move.source, SMALL, schema("north"), schema("south"))
+    move.start()
+    for number, (form, one, other) in enumerate(ALIKE):
+        move.alter(form.format(one).replace("@", f"same_{number}"))
+        for side, part in (move.source, one), (move.target, other):
+            ask(side, form.format(part).replace("@", f"other_{number}"))
+    said = move.run("--check", status=1)
+    missed = [it for number, it in enumerate(ALIKE) if f"other_{number}" not in said]
+    assert not missed and "same_" not in said, said
+
+
+def test_a_table_that_the_follower_never_saw_keeps_its_rows(move: Move) -> None:
+    move.start()
+    move.kill()
+    for number, name in enumerate(["first", "second"]):
+        move.alter(f"CREATE TABLE load (id int CONSTRAINT {name}_key PRIMARY KEY)")
+        ask(move.source, f"INSERT INTO load VALUES ({number})")
+        move.alter(f"ALTER TABLE load RENAME TO {name}" if number == 0 else "")
+    move.start()
+    move.catches_up()
+
+
+@open_bug("renamed-table-gets-anothers-rows", AssertionError)
+def test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, a int, b int)")
+    move.start()
+    move.kill()
+    ask(move.source, "INSERT INTO t VALUES (1, 2, 3)")
+    move.alter(";".join(f"ALTER TABLE t RENAME {it}" for it in ["a TO x", "b TO a", "x TO b"]))
+    move.start()
+    move.catches_up()
 
 
 def test_a_client_that_is_still_connected_stops_the_cut_over(move: Move) -> None:

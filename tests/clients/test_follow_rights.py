@@ -93,6 +93,42 @@ def test_a_definition_that_is_made_on_postgres_calls_no_code(move: Move) -> None
     assert ask(copy.target, "SELECT is_called FROM alarm") == [(False,)]
 
 
+def test_a_superusers_table_lends_nothing_to_a_function_behind_its_domain(move: Move) -> None:
+    role = lesser(move.source)
+    ask(move.source, f"CREATE SEQUENCE alarm; CREATE SCHEMA app AUTHORIZATION {role}")
+    ask(move.source, f"SET ROLE {role}", GREEDY.format(role=role))
+    ask(move.source, USES[1], USES[2], "INSERT INTO app.typed VALUES (1)")
+    move.start()
+    assert is_unharmed(move.target, role)
+    assert f"would lend its rights to {role}" in move.run("--finish")
+    move.back().run("--abandon")
+
+
+@pytest.mark.parametrize(
+    "hindrance",
+    [
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        "CREATE SCHEMA closed; ALTER TYPE state SET SCHEMA closed",
+    ],
+)
+def test_the_way_back_takes_an_enum_that_its_owner_could_not(move: Move, hindrance: str) -> None:
+    table = "CREATE TYPE state AS ENUM ('new'); CREATE TABLE t (id int PRIMARY KEY, state state)"
+    ask(move.source, table, hindrance, f"ALTER TABLE t OWNER TO {lesser(move.source)}")
+    move.start()
+    with move.direction(is_back=True) as back:
+        ask(back.source, "INSERT INTO t VALUES (1, 'new')")
+        back.run("--finish")
+    assert contents(move.source) == contents(move.target)
+
+
+def test_the_cut_over_notices_what_an_owner_has_given_up(move: Move) -> None:
+    role = lesser(move.source)
+    ask(move.source, SMALL, f"ALTER TABLE t OWNER TO {role}")
+    move.start()
+    ask(move.source, f"REVOKE DELETE ON t FROM {role}")
+    assert "public.t have no DELETE for its owner" in move.run("--finish", status=1)
+
+
 def test_the_way_back_finds_none_of_the_database_owners_objects(move: Move) -> None:
     role, name = lesser(move.source), move.source.database
     ask(move.source, SMALL, "CREATE TABLE bare (n int); ALTER TABLE bare REPLICA IDENTITY FULL")

@@ -94,8 +94,9 @@ const VERSIONS: &str = "n.xmin, c.xmin, (
         UNION ALL SELECT a.xmin, attnum FROM pg_attribute a WHERE attrelid = t.typrelid AND attnum > 0
     ) parts(version, place))";
 
-/// Whether a write to PostgreSQL's table `c` may call anything but immutable built-in functions, defaults aside.
-const MAY_RUN_CODE: &str = r"EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 10000) OR EXISTS (
+/// Whether a write to PostgreSQL's table `c` may call anything but immutable built-in functions, defaults and
+/// columns' types aside.
+const MAY_RUN_CODE: &str = r"EXISTS (
     SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
         UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid
         UNION ALL SELECT adbin::text FROM pg_attrdef JOIN pg_attribute ON (adrelid, adnum) = (attrelid, attnum)
@@ -104,15 +105,41 @@ const MAY_RUN_CODE: &str = r"EXISTS (SELECT FROM pg_attribute WHERE attrelid = c
     ) trees (tree) WHERE tree ~ 'COERCE(TODOMAIN|VIAIO)' OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d+)', 'g') called
         JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 10000 OR p.provolatile <> 'i'))";
 
-/// A routine or a type that PostgreSQL's table `c` uses when it is written to, and whose owner is no superuser.
-const LESSER_CODE: &str = "(SELECT min(pg_describe_object(d.refclassid, d.refobjid, 0))
-    FROM (SELECT 'pg_class'::regclass::oid, c.oid UNION SELECT classid, objid FROM pg_depend
-        WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND deptype IN ('a', 'i')
-            AND classid::regclass::text IN ('pg_class', 'pg_constraint', 'pg_attrdef')) parts (classid, objid)
-    JOIN pg_depend d USING (classid, objid)
-    LEFT JOIN pg_proc p ON d.refclassid = 'pg_proc'::regclass AND p.oid = d.refobjid
-    LEFT JOIN pg_type t ON d.refclassid = 'pg_type'::regclass AND t.oid = d.refobjid
-    JOIN pg_roles o ON o.oid IN (p.proowner, t.typowner) AND NOT o.rolsuper)";
+/// Whether all user-defined types of PostgreSQL's table `c` are enums that no function casts.
+const HAS_PLAIN_TYPES: &str = "NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    LEFT JOIN pg_type e ON e.oid = t.typelem WHERE attrelid = c.oid AND atttypid >= 10000
+        AND (coalesce(e.typtype, t.typtype) <> 'e' OR EXISTS (SELECT FROM pg_cast WHERE ARRAY[castsource, casttarget] && ARRAY[t.oid, e.oid])))";
+
+/// For the chosen tables of superusers: the owners and names of the routines and types that a write may use, at any
+/// depth, and that belong to a lesser role. Baton has no casts that an enum's owner could add.
+async fn lesser_code(
+    server: &mut Connection,
+    chosen: &str,
+) -> Result<BTreeMap<String, [String; 2]>> {
+    let (class, counts) =
+        ("'pg_class'::regclass::oid", if server.is_baton { "t.typtype = 'd'" } else { "true" });
+    let sql = format!(
+        "WITH RECURSIVE edges (class, object, next_class, next) AS MATERIALIZED (
+             SELECT classid, objid, refclassid, refobjid FROM pg_depend
+             WHERE objid >= {FIRST_USER_OID} AND refclassid IN ('pg_proc'::regclass, 'pg_type'::regclass)
+             UNION ALL SELECT refclassid, refobjid, classid, objid FROM pg_depend WHERE objid >= {FIRST_USER_OID} AND deptype IN ('a', 'i')
+                 AND classid IN ({class}, 'pg_constraint'::regclass, 'pg_attrdef'::regclass)),
+         used (root, class, object) AS (
+             SELECT c.oid, {class}, c.oid FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner
+             WHERE c.oid {chosen} AND c.relkind = 'r' AND r.rolsuper
+             UNION SELECT root, next_class, next FROM used JOIN edges USING (class, object))
+         SELECT root, o.rolname, coalesce('function ' || p.proname, 'type ' || t.typname) FROM used
+         LEFT JOIN pg_proc p ON class = 'pg_proc'::regclass AND p.oid = object
+         LEFT JOIN pg_type t ON class = 'pg_type'::regclass AND t.oid = object AND {counts}
+         JOIN pg_roles o ON o.oid = coalesce(p.proowner, t.typowner) WHERE NOT o.rolsuper ORDER BY p.oid NULLS FIRST"
+    );
+    Ok(server
+        .rows(&sql)
+        .await?
+        .into_iter()
+        .map(|[table, owner, code]| (table, [owner, code]))
+        .collect())
+}
 
 /// An expression for a text that differs after any DDL on the table that has this OID.
 fn version(server: &Connection, oid: &str) -> String {
@@ -343,19 +370,25 @@ impl Shape {
             );
             shapes.entry(table).or_default().hazards.push(hazard);
         }
+        // A cast can be made at any time, so an enum is trusted only where the owner couldn't write the table.
+        let is_forced = "c.relrowsecurity AND c.relforcerowsecurity AND NOT r.rolbypassrls";
+        let lacks_usage = "EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+            WHERE attrelid = c.oid AND NOT has_schema_privilege(r.oid, t.typnamespace, 'USAGE'))";
         let code = match server.is_baton {
-            true => "false, false, ''".into(),
+            true => "false, false, false".into(),
             false => format!(
-                "NOT r.rolsuper, NOT r.rolsuper AND ({MAY_RUN_CODE}), CASE WHEN r.rolsuper THEN {LESSER_CODE} END"
+                "NOT r.rolsuper, NOT r.rolsuper AND ({MAY_RUN_CODE} OR NOT (({is_forced} OR {lacks_usage}) AND {HAS_PLAIN_TYPES})
+                     AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 10000)), {is_forced}"
             ),
         };
+        let mut lesser = lesser_code(server, chosen).await?;
         let sql = format!(
             "SELECT c.oid, n.nspname, c.relname, c.relkind, r.oid, r.rolname, {code}
              FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_roles r ON r.oid = c.relowner
              WHERE c.oid {chosen} AND c.relkind IN ('r', 'p')"
         );
         let mut named = BTreeMap::new();
-        for [oid, schema, name, kind, role, owner, is_lesser, runs_code, lesser_code] in
+        for [oid, schema, name, kind, role, owner, is_lesser, runs_code, is_forced] in
             server.rows(&sql).await?
         {
             let mut shape = shapes.remove(&oid).unwrap_or_default();
@@ -363,9 +396,16 @@ impl Shape {
             (shape.is_partitioned, shape.has_lesser_owner) = (kind == "p", is_lesser == "t");
             shape.owner =
                 Owner { oid: parse(&role)?, name: owner, needs_wrapping: runs_code == "t" };
-            shape.hazards.extend((!lesser_code.is_empty()).then(|| {
-                format!("a superuser owns it on the target, and would lend its rights to the owner of the {lesser_code}: give both one owner")
-            }));
+            if shape.owner.needs_wrapping && is_forced == "t" {
+                shape.hazards.push("its code must run as its owner, whom row security binds on the target: set NO FORCE there meanwhile".into());
+            }
+            match lesser.remove(&oid) {
+                Some([owner, _]) if server.is_baton => shape.owner.name = owner,
+                Some([owner, code]) => shape.hazards.push(format!(
+                    "a superuser owns it on the target, and would lend its rights to {owner}, who owns the {code}: give both one owner"
+                )),
+                None => {}
+            }
             named.insert(Name { schema, name }, shape);
         }
         Ok(named)
@@ -443,7 +483,6 @@ impl Type {
                     && digits - scale >= other_digits - other_scale
             }
             "bpchar" => is_longer,
-            "float8" => other.built_in() == "float4",
             _ => false,
         }
     }
@@ -513,6 +552,6 @@ pub mod tests {
         for narrow in [numeric(13, 4), numeric(14, 1), plain("int4")] {
             assert!(!narrow.pads(&numeric(12, 2)), "{narrow}");
         }
-        assert!(!numeric(14, 4).pads(&plain("numeric")));
+        assert!(!numeric(14, 4).pads(&plain("numeric")) && !plain("float8").pads(&plain("float4")));
     }
 }

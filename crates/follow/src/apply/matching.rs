@@ -27,8 +27,14 @@ pub async fn find(
         format!("SELECT target_oid, columns FROM baton_follow.tables WHERE source_oid = {oid}");
     let record = target.rows::<2>(&sql).await?.pop();
     let [paired, pairs] = record.clone().unwrap_or_default();
-    let (named, own) =
-        (catalog::oid_of(target, name).await?, catalog::name_of(target, &paired).await?);
+    let own = catalog::name_of(target, &paired).await?;
+    // With no counterpart yet, a name that the table has since given up could be another's by now.
+    let name = match &now {
+        _ if own.is_some() || record.is_some() && paired.is_empty() => name,
+        Some((now, _)) => now,
+        None => return Ok(None),
+    };
+    let named = catalog::oid_of(target, name).await?;
     let name = match (own, &named) {
         (Some(own), _) if own == *name => own,
         // The source has renamed it again, so the target need never have had this name for it.
@@ -36,7 +42,7 @@ pub async fn find(
         (Some(own), Some(_)) => {
             stop!("{name} on the source is the table that is {own} on the target. {MEND}")
         }
-        (None, Some(named)) if now.is_some() || paired.is_empty() => {
+        (None, Some(named)) => {
             let others = format!("SELECT FROM baton_follow.tables WHERE target_oid = {named}");
             let is_taken = target.run(&others).await? > 0;
             if is_taken && now.is_none() {

@@ -1,7 +1,8 @@
 //! The expressions in defaults, checks, indexes, policies, triggers, views and routines.
 //!
 //! PostgreSQL prints them from its parse trees, and Baton much as they were written. So where two texts differ,
-//! Baton plans both, and they are the same if their plans are.
+//! Baton plans both. A plan shows no schemas, no types' modifiers and only a part of a subquery, so those are
+//! compared as words.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,10 @@ struct Expression {
 
 /// By the description of their places.
 #[derive(PartialEq, Eq)]
-pub struct Expressions(BTreeMap<String, Expression>);
+pub struct Expressions {
+    places: BTreeMap<String, Expression>,
+    schemas: BTreeSet<String>,
+}
 
 /// Each gives a place, its expression, and what comes before and after that in a query.
 fn queries() -> Vec<String> {
@@ -34,9 +38,10 @@ fn queries() -> Vec<String> {
     let routines = "pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace";
     let mut queries = vec![
         format!(
-            "'the default of ' || {relation} || '.' || a.attname, pg_get_expr(adbin, adrelid),
+            "'the default of ' || {relation} || '.' || a.attname, coalesce(pg_get_expr(adbin, adrelid), 'NULL'),
                  'SELECT (', format(')::%s FROM %s', format_type(a.atttypid, NULL), {name})
-             FROM {relations} JOIN pg_attrdef ON adrelid = c.oid JOIN pg_attribute a ON attrelid = c.oid AND attnum = adnum WHERE true"
+             FROM {relations} JOIN pg_attribute a ON attrelid = c.oid LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum
+             WHERE c.relkind IN ('r', 'p', 'v') AND attnum > 0 AND NOT attisdropped AND (adbin IS NOT NULL OR NOT c.relispartition)"
         ),
         format!(
             "'constraint ' || conname || ' on ' || {relation}, pg_get_expr(conbin, conrelid), {of_row}
@@ -48,9 +53,9 @@ fn queries() -> Vec<String> {
              FROM {domains} JOIN pg_constraint ON contypid = t.oid WHERE contype = 'c'"
         ),
         format!(
-            "'the default of ' || n.nspname || '.' || t.typname, pg_get_expr(t.typdefaultbin, 0),
+            "'the default of ' || n.nspname || '.' || t.typname, coalesce(pg_get_expr(t.typdefaultbin, 0), 'NULL'),
                  'SELECT (', ')::' || format_type(t.typbasetype, NULL)
-             FROM {domains} WHERE t.typdefaultbin IS NOT NULL"
+             FROM {domains} WHERE t.typtype = 'd'"
         ),
         format!(
             "'the condition of trigger ' || tgname || ' on ' || {relation},
@@ -66,14 +71,25 @@ fn queries() -> Vec<String> {
         format!(
             "'the body of ' || p.oid::regprocedure::text, pg_get_function_sqlbody(p.oid), '', '' FROM {routines} WHERE p.prosrc = ''"
         ),
+        // Words alone would miss parentheses and casts. Its arguments stand as columns, if they have names.
         format!(
-            "'the settings of ' || p.oid::regprocedure::text, array_to_string(p.proconfig, ', '), '', ''
+            "'the result of ' || p.oid::regprocedure::text, substring(pg_get_function_sqlbody(p.oid) FROM 7),
+                 'SELECT ', format(' FROM jsonb_to_record(''{{}}'') %I (%s)', proname, pg_get_function_identity_arguments(p.oid))
+             FROM {routines} WHERE p.prosrc = '' AND pg_get_function_sqlbody(p.oid) ~* '^RETURN'
+                 AND pg_get_function_sqlbody(p.oid) !~ '\\$\\d' AND p.proargmodes IS NULL AND '' <> ALL (p.proargnames)
+                 AND NOT EXISTS (SELECT FROM pg_type WHERE typtype = 'p' AND oid = ANY (p.proargtypes::oid[]))"
+        ),
+        format!(
+            "'the settings of ' || p.oid::regprocedure::text, replace(array_to_string(p.proconfig, ', '), '.', ' dot '), '', ''
              FROM {routines} WHERE p.proconfig IS NOT NULL"
         ),
     ];
-    for (what, column) in [("expression", "indexprs"), ("condition", "indpred")] {
+    let keys = "(SELECT string_agg(pg_get_indexdef(indexrelid, k, false), ', ' ORDER BY k) FROM generate_series(1, indnkeyatts) k)";
+    for (what, column, text) in
+        [("key", "indexprs", keys), ("condition", "indpred", "pg_get_expr(indpred, indrelid)")]
+    {
         queries.push(format!(
-            "'the {what} of index ' || n.nspname || '.' || i.relname, pg_get_expr({column}, indrelid), {of_row}
+            "'the {what} of index ' || n.nspname || '.' || i.relname, {text}, {of_row}
              FROM {relations} JOIN pg_index ON indrelid = c.oid JOIN pg_class i ON i.oid = indexrelid
              WHERE {column} IS NOT NULL AND NOT i.relispartition"
         ));
@@ -92,16 +108,22 @@ fn bare(text: &str) -> Vec<String> {
     const OF_TYPES: [&str; 9] =
         ["varying", "precision", "with", "without", "time", "zone", "[", "]", ":"];
     let (mut words, mut skips, mut is_in_type) = (Vec::new(), false, false);
+    let mut was_name = false;
     for token in tokens(text) {
         let word = if token.starts_with('\'') {
             token.into()
         } else {
             token.to_lowercase().replace('"', "")
         };
+        let follows_name = std::mem::replace(
+            &mut was_name,
+            token.starts_with(|it: char| it.is_alphabetic() || "_\"".contains(it)),
+        );
         match &*word {
             ":" => (skips, is_in_type) = (true, true),
             "as" => skips = true,
             "." if is_in_type => skips = true,
+            "." if !follows_name => words.push(word),
             "." => drop(words.pop()),
             _ if std::mem::take(&mut skips) || is_in_type && OF_TYPES.contains(&&*word) => {}
             "(" | ")" | ";" => is_in_type = false,
@@ -114,15 +136,85 @@ fn bare(text: &str) -> Vec<String> {
     words
 }
 
-/// The schemas and names of the users' routines that it calls, since a plan shows only the names.
-fn called(text: &str) -> BTreeSet<[String; 2]> {
-    let words = Vec::from_iter(tokens(text).map(|it| it.to_lowercase().replace('"', "")));
-    let calls = words
-        .windows(5)
-        .filter(|it| it[0] != ":" && it[1] != "pg_catalog" && it[2] == "." && it[4] == "(");
-    let first = words.first_chunk().filter(|[_, dot, _, open]| dot == "." && open == "(");
-    let first = first.filter(|it| it[0] != "pg_catalog").map(|it| [it[0].clone(), it[2].clone()]);
-    calls.map(|it| [it[1].clone(), it[3].clone()]).chain(first).collect()
+/// Whether they have the same words, apart from how PostgreSQL spells out `IN`, `BETWEEN` and their like.
+fn have_same_words(one: &str, other: &str) -> bool {
+    const SPELLINGS: [(&str, &[&str]); 10] = [
+        ("between", &["between", "not", "and", "or", "<", ">", "="]),
+        ("in", &["in", "not", "any", "all", "array", "[", "]", "<", ">", "="]),
+        ("like", &["like", "not", "!", "~"]),
+        ("ilike", &["ilike", "not", "!", "~", "*"]),
+        ("!", &["!", "=", "<", ">"]),
+        ("cast", &["cast"]),
+        ("else", &["else", "null"]),
+        ("trim", &["both", "from"]),
+        ("asc", &["asc"]),
+        ("inner", &["inner"]),
+    ];
+    // An alias may have been written without its `AS`.
+    let all = Vec::from_iter(
+        tokens(one).chain(tokens(other)).map(|it| it.to_lowercase().replace('"', "")),
+    );
+    let aliases = BTreeSet::from_iter(all.windows(2).filter(|it| it[0] == "as").map(|it| &it[1]));
+    let sides = [one, other].map(|text| {
+        // It may quote a number, and always says which kind of join is outer.
+        let is_number = |it: &&str| it.parse::<f64>().is_ok();
+        let unquoted = |word: String| match Some(word.trim_matches('\'')).filter(is_number) {
+            Some(number) => tokens(number).map(str::to_owned).collect(),
+            None => vec![word],
+        };
+        Vec::from_iter(
+            bare(text)
+                .into_iter()
+                .filter(|it| it != "outer" && !aliases.contains(it))
+                .flat_map(unquoted),
+        )
+    });
+    let count = |side: usize, word: &str| sides[side].iter().filter(|it| *it == word).count();
+    let respelled =
+        Vec::from_iter(SPELLINGS.iter().filter(|(word, _)| count(0, word) != count(1, word)));
+    // `BETWEEN` names its operand twice.
+    let repeats = count(0, "between") != count(1, "between");
+    let [one, other] = sides.each_ref().map(|words| {
+        let mut seen = BTreeSet::new();
+        let kept = words
+            .iter()
+            .filter(|word| !respelled.iter().any(|(_, parts)| parts.contains(&word.as_str())));
+        Vec::from_iter(kept.filter(|word| seen.insert(*word) || !repeats))
+    });
+    one == other
+}
+
+/// The names in users' schemas, and the modifiers of types that it casts to.
+fn unplanned(text: &str, schemas: &BTreeSet<String>) -> BTreeSet<String> {
+    let words = Vec::from_iter(
+        tokens(text)
+            .map(|it| if it.starts_with('"') { it.replace('"', "") } else { it.to_lowercase() }),
+    );
+    let mut found = BTreeSet::new();
+    for at in 0..words.len() {
+        let rest = Vec::from_iter(words[at..].iter().take(9).map(String::as_str));
+        match &rest[..] {
+            [schema, ".", name, ..] if schemas.contains(*schema) => {
+                found.insert(format!("{schema}.{name}"))
+            }
+            [":" | "as", _, "(", modifier @ ..]
+            | [":" | "as", _, "varying", "(", modifier @ ..]
+                if modifier.first().is_some_and(|it| it.parse::<u32>().is_ok()) =>
+            {
+                found.insert(
+                    modifier
+                        .iter()
+                        .take_while(|it| **it != ")")
+                        .copied()
+                        .collect::<String>()
+                        .trim_end_matches(",0")
+                        .into(),
+                )
+            }
+            _ => continue,
+        };
+    }
+    found
 }
 
 /// `None` if Baton can't plan it. Nothing is run, and whatever the text is, it is one statement.
@@ -142,12 +234,25 @@ async fn plan(baton: &mut Connection, query: &str) -> Result<Option<Vec<[String;
 }
 
 impl Expression {
-    async fn means(&self, other: &Self, baton: Option<&mut Connection>) -> Result<bool> {
-        if self.text == other.text || self.query.is_empty() {
-            return Ok(bare(&self.text) == bare(&other.text));
+    async fn means(
+        &self,
+        other: &Self,
+        schemas: &BTreeSet<String>,
+        baton: Option<&mut Connection>,
+    ) -> Result<bool> {
+        if self.text == other.text {
+            return Ok(true);
         }
-        let Some(baton) = baton.filter(|_| called(&self.text) == called(&other.text)) else {
+        let is_query = tokens(&self.text)
+            .any(|it| ["select", "values"].iter().any(|word| it.eq_ignore_ascii_case(word)));
+        let is_worded = is_query || self.query.is_empty();
+        if unplanned(&self.text, schemas) != unplanned(&other.text, schemas)
+            || is_worded && !have_same_words(&self.text, &other.text)
+        {
             return Ok(false);
+        }
+        let Some(baton) = baton.filter(|_| !self.query.is_empty()) else {
+            return Ok(self.query.is_empty());
         };
         let ours = plan(baton, &self.query).await?;
         Ok(ours.is_some() && ours == plan(baton, &other.query).await?)
@@ -161,9 +266,12 @@ impl Expressions {
             let query = if before.is_empty() { before } else { format!("{before}{text}{after}") };
             (place, Expression { text, query })
         };
-        Ok(Self(
-            server.rows(&format!("{BRIEFLY}; {queries}")).await?.into_iter().map(placed).collect(),
-        ))
+        let places =
+            server.rows(&format!("{BRIEFLY}; {queries}")).await?.into_iter().map(placed).collect();
+        let schemas = server
+            .rows::<1>(&format!("SELECT nspname FROM pg_namespace n WHERE {IS_USERS}"))
+            .await?;
+        Ok(Self { places, schemas: schemas.concat().into_iter().collect() })
     }
 
     /// In the places that both sides have.
@@ -173,9 +281,9 @@ impl Expressions {
         mut baton: Option<&mut Connection>,
     ) -> Result<Vec<String>> {
         let mut found = Vec::new();
-        for (place, ours) in &self.0 {
-            if let Some(theirs) = target.0.get(place)
-                && !ours.means(theirs, baton.as_deref_mut()).await?
+        for (place, ours) in &self.places {
+            if let Some(theirs) = target.places.get(place)
+                && !ours.means(theirs, &self.schemas, baton.as_deref_mut()).await?
             {
                 let [ours, theirs] =
                     [ours, theirs].map(|it| list(it.text.lines().map(str::trim), " "));
@@ -199,5 +307,11 @@ mod tests {
             assert_ne!(bare(&other), bare(printed));
         }
         assert_ne!(bare(&written.replace("'A'", "'a'")), bare(printed));
+        assert!(!have_same_words("RETURN x * 1.05", "RETURN (x * 2.05)"));
+        assert!(have_same_words(
+            "RETURN x in (1, -2)",
+            "RETURN (x = ANY (ARRAY[1, '-2'::integer]))"
+        ));
+        assert!(have_same_words("RETURN x between 1 and 2", "RETURN ((x >= 1) AND (x <= 2))"));
     }
 }

@@ -12,7 +12,7 @@ use super::privileges::Privileges;
 use crate::Result;
 use crate::catalog::{self, Listed};
 use crate::client::Connection;
-use crate::sql::{IS_USERS, list, literal};
+use crate::sql::{BRIEFLY, IS_USERS, list, literal};
 
 #[derive(PartialEq, Eq)]
 pub struct Outline {
@@ -105,9 +105,12 @@ impl Outline {
                     &flag("a.attnotnull", "not null"),
                     "CASE WHEN a.attgenerated <> '' THEN ' generated' WHEN c.relispartition THEN ''
                          WHEN a.attidentity = 'a' THEN ' identity always' WHEN a.attidentity <> '' THEN ' identity'
-                         WHEN a.atthasdef THEN ' with a default' ELSE '' END",
+                         WHEN pg_get_expr(d.adbin, d.adrelid) !~* '^NULL(::[^()]*)?$' THEN ' with a default' ELSE '' END",
                 ],
-                format!("{relations} JOIN pg_attribute a ON a.attrelid = c.oid WHERE {has_columns}"),
+                format!(
+                    "{relations} JOIN pg_attribute a ON a.attrelid = c.oid
+                     LEFT JOIN pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum WHERE {has_columns}"
+                ),
             ),
             line(
                 &[
@@ -187,7 +190,12 @@ impl Outline {
             line(&["'range type ' || o.oid::regtype::text"], in_schema("pg_type", "typnamespace") + " AND o.typtype = 'r'"),
         ];
         let sql = list(queries.iter().map(|query| format!("SELECT {query} AND {IS_USERS}")), ";");
-        let lines = server.rows(&sql).await?.into_iter().map(|[line]| line).collect();
+        let lines = server
+            .rows(&format!("{BRIEFLY}; {sql}"))
+            .await?
+            .into_iter()
+            .map(|[line]| line)
+            .collect();
         let sql = format!(
             "SELECT 'columns of ' || {relation}, a.attname FROM {relations} JOIN pg_attribute a ON a.attrelid = c.oid
              WHERE {has_columns} AND NOT c.relispartition AND {IS_USERS} ORDER BY a.attnum;

@@ -93,6 +93,26 @@ impl Privileges {
                 .or_default()
                 .insert(format!("{privilege}{part} for {grantee}{from}{option}"));
         }
+        // Only PostgreSQL lets an owner do without some.
+        let kinds = [
+            "'d'",
+            "'n'",
+            "CASE WHEN name IN (SELECT schemaname || '.' || sequencename FROM pg_sequences) THEN 's' ELSE 'r' END",
+            "'f'",
+            "'T'",
+        ];
+        let lacks = objects.iter().zip(kinds).filter(|_| !server.is_baton).map(|(it, kind)| {
+            format!(
+                "SELECT name, owner, d.privilege_type FROM ({it}) o (name, owner, acl), aclexplode(acldefault(({kind})::\"char\", owner)) d
+                 WHERE acl IS NOT NULL AND d.grantee = owner AND d.privilege_type <> 'MAINTAIN'
+                     AND d.privilege_type NOT IN (SELECT privilege_type FROM aclexplode(acl) WHERE grantee IN (owner, 0))"
+            )
+        });
+        let lacks = list(lacks, ";");
+        for [object, owner, privilege] in server.rows(&lacks).await? {
+            let fact = (name(&owner) != SUPERUSER).then(|| format!("no {privilege} for its owner"));
+            all.entry(object).or_default().extend(fact);
+        }
         let sql = format!(
             "SELECT 'policy ' || polname || ' on ' || n.nspname || '.' || c.relname, unnest(polroles)
              FROM pg_policy JOIN pg_class c ON c.oid = polrelid JOIN pg_namespace n ON n.oid = c.relnamespace WHERE {IS_USERS}"
