@@ -198,6 +198,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A copy of a server's folder wrote into the original's archive](bugs/copy-writes-into-the-archive.md)
 - [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
+- [A stream shows a dropped table's rows from before its row security](bugs/dropped-table-shows-rows-from-before-its-security.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
 - [A table's functions ran with the follower's rights](bugs/check-function-becomes-a-superuser.md)
 - [The follower wrote to whatever had the name](bugs/renamed-table-gets-anothers-rows.md)
@@ -216,6 +217,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A brief lock can delay a row's additions for over 2 s](bugs/locker-delays-a-line-of-additions.md)
 - [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
 - [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)
+- [Block servers that ran idle beside an older root stop the right one](bugs/idle-servers-stop-the-right-root.md)
 - [One rotten block keeps a lagging mirror from voting](bugs/one-rotten-block-stops-a-lagging-mirror.md)
 - [A full disk's last room goes to the wrong work](bugs/last-room-goes-by-tree.md)
 - [A large delete leaves too little room to truncate many partitions](bugs/truncate-of-many-partitions-needs-room.md)

@@ -79,3 +79,16 @@ fn a_row_that_was_written_under_a_secured_parent_is_refused_when_nothing_else_sh
         assert!(story(Some("feed-writers-outlast-a-securing")).contains("+m1:2"), "{retire}");
     }
 }
+
+#[baton_bugs::open_bug("dropped-table-shows-rows-from-before-its-security", "the row is sent")]
+#[test]
+fn a_row_that_was_committed_with_its_tables_row_security_is_refused_after_a_drop() {
+    baton_simhost::run(1, async {
+        let (_, node, mut session) = published(&Cluster::new(), SCHEMA).await;
+        session
+            .run("INSERT INTO plain VALUES (1); ALTER TABLE plain ENABLE ROW LEVEL SECURITY")
+            .await;
+        session.run("DROP TABLE plain").await;
+        assert_eq!(drain_as(&node, "u", "p").await, REFUSED, "the row is sent");
+    });
+}

@@ -137,3 +137,22 @@ fn mirrors_that_are_rebuilt_keep_to_the_acceptance() {
         assert_admits(&stage).await.kill();
     });
 }
+
+#[baton_bugs::open_bug("idle-servers-stop-the-right-root", "the right root has stopped")]
+#[test]
+fn servers_that_ran_idle_beside_the_older_root_serve_the_latest_one() {
+    baton_simhost::run(1, async {
+        let (stage, latest) = lose_a_run(1).await;
+        stage.holders[..2].iter().for_each(Holder::restart);
+        pause(10_000).await;
+        stage.holders[2].restart();
+        until_the_root_stops(&stage).await;
+        stage.holders.iter().for_each(Holder::stop);
+
+        restart_root_on(&stage, latest);
+        stage.holders.iter().for_each(Holder::restart);
+        pause(5000).await;
+        assert_eq!(stage.roots[0].stopped_by(), None, "the right root has stopped");
+        assert_admits(&stage).await;
+    });
+}
