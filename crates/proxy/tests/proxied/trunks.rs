@@ -220,6 +220,7 @@ fn a_transaction_outlasts_a_cut_of_every_trunk() {
         stage.nodes.iter().for_each(|it| stage.proxy.machine.link_to(it.machine).cut_both_ways());
         client.send(&query("COMMIT")).await;
         millis(20_000).await;
+        assert_eq!(baton_simhost::times_reached("proxy: a trunk alone is dead"), 0);
         baton_simhost::heal_network();
         assert_eq!(client.replies().await, "C Z(I)");
     });

@@ -300,8 +300,10 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
             let mut new = connect(stage, 0).await;
             new.query(&begin, &[]).await.unwrap();
             let seen = new.query(&select, &[]).await.unwrap();
-            update("erased", 8).await;
+            update("erased", 24).await;
             update("", 1).await;
+            let has_spilled = |block: &Stored| block.id.0 >= 1 << 56 && block.has("erased");
+            assert!(flushed(stage).await.iter().any(has_spilled));
             let again = new.query(&select, &[]).await.ok();
             new.query(&Query::new("COMMIT"), &[]).await.unwrap();
             old.query(&Query::new("COMMIT"), &[]).await.unwrap();
