@@ -71,6 +71,8 @@ pub struct Access {
     pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
     pub(crate) actor: Cell<Actor>,
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
+    /// That of the same directory, without the session's temporary schema.
+    pub(crate) directory_digest: Cell<store::Digest>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
     pub(crate) private: heap::Cached<Definitions>,
@@ -100,6 +102,7 @@ impl Access {
             viewpoint: RefCell::default(),
             actor: Cell::default(),
             directory: RefCell::default(),
+            directory_digest: Cell::default(),
             generation: Cell::default(),
             changes: Cell::default(),
             private: heap::Cached::default(),
@@ -173,15 +176,18 @@ impl Access {
     }
 
     async fn load_directory(&self, version: SchemaVersion) -> Result<()> {
-        let mut directory = match self.cached(|cache| cache.directory.clone()) {
-            Some((cached, directory)) if cached == version => directory,
+        let (mut directory, digest) = match self.cached(|cache| cache.directory.clone()) {
+            Some((cached, directory, digest)) if cached == version => (directory, digest),
             older => {
                 let read = self.store().directory().await?;
                 // A change in another database leaves this one's plans as they are.
-                let same = older.map(|(_, older)| older).filter(|older| **older == read);
-                let directory = same.unwrap_or_else(|| Arc::new(read));
-                self.remember(|cache| cache.directory = Some((version, Arc::clone(&directory))));
-                directory
+                let same = older.filter(|it| *it.1 == read).map(|it| (it.1, it.2));
+                let (directory, digest) = same.unwrap_or_else(|| {
+                    let digest = store::Digest::of(&read);
+                    (Arc::new(read), digest)
+                });
+                self.remember(|cache| cache.directory = Some((version, directory.clone(), digest)));
+                (directory, digest)
             }
         };
         if let Some(session) = self.temporary_of.get()
@@ -194,6 +200,7 @@ impl Access {
             directory.temporary = Some(own);
         }
         self.directory.replace((Some(version), directory));
+        self.directory_digest.set(digest);
         Ok(())
     }
 

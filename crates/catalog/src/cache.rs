@@ -51,7 +51,7 @@ pub(crate) struct Cached {
 
 #[derive(Default)]
 pub(crate) struct Definitions {
-    pub directory: Option<(SchemaVersion, Arc<Directory>)>,
+    pub directory: Option<(SchemaVersion, Arc<Directory>, crate::store::Digest)>,
     /// No earlier than the commit of that version of the database's own directory.
     pub schemas_since: Option<(SchemaVersion, Timestamp)>,
     pub relations: HashMap<Oid, Cached>,

@@ -33,11 +33,16 @@ impl Dependencies {
     /// just if the earlier still held when the later was made.
     pub fn basis(&self) -> impl serde::Serialize {
         let Viewpoint { role, search_path, row_security, is_replica } = &*self.viewpoint;
-        let Recording { directory_version, locks, .. } = &self.recording;
+        let Recording { directory, directory_version, directory_digest, locks, .. } =
+            &self.recording;
+        // The version is one for all databases. Only a session with a temporary schema plans anew at each.
+        let is_own =
+            directory.temporary.is_some() || baton_host::planted!("basis-has-all-databases");
+        let own = is_own.then(|| directory_version.map(|it| it.0));
         let mut versions = Vec::from_iter(locks.iter().map(|it| (it.0, it.2.0)));
         versions.sort_unstable();
         versions.dedup();
-        let definitions = (directory_version.map(|it| it.0), self.generation.is_some(), versions);
+        let definitions = (directory_digest.0, own, self.generation.is_some(), versions);
         (role, search_path, row_security, is_replica, definitions)
     }
 
@@ -82,6 +87,7 @@ pub(crate) struct Recording {
     /// As it was when the plan resolved its first name.
     directory: Arc<Directory>,
     directory_version: Option<SchemaVersion>,
+    directory_digest: crate::store::Digest,
     locks: Vec<(u64, TableLock, SchemaVersion)>,
     pub row_types: Vec<Arc<RowType>>,
     /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
@@ -208,6 +214,7 @@ impl Access {
         self.recording.replace(Some(Recording {
             directory,
             directory_version,
+            directory_digest: self.directory_digest.get(),
             locks,
             row_types,
             absent,

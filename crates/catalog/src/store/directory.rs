@@ -18,6 +18,18 @@ use crate::{
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
 
+/// Equal directories have the same on every node.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Digest(pub [u32; 2]);
+
+impl Digest {
+    pub fn of(directory: &Directory) -> Self {
+        let stored = prost::Message::encode_to_vec(&StoredDirectory::store(directory));
+        let settings = format!("{:?}", directory.settings);
+        Self([&stored[..], settings.as_bytes()].map(baton_model::checksum))
+    }
+}
+
 /// Its settings have a record of their own, which doesn't count towards this one's limit.
 #[derive(Clone, prost::Message)]
 pub struct StoredDirectory {

@@ -57,6 +57,7 @@ use crate::{
     DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics, Temporary,
 };
 
+pub(crate) use directory::Digest;
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
 pub(crate) use listing::{Entries, check_definitions};
 

@@ -7,7 +7,7 @@ use crate::stage::{Stage, millis, tell, tell_against, tell_once};
 const PAY: &str = "INSERT INTO paid VALUES (1)";
 
 impl Stage {
-    async fn client_of(&self, user: &str, database: &str) -> Raw {
+    pub async fn client_of(&self, user: &str, database: &str) -> Raw {
         let (client, replies) = self.log_in(user, database).await;
         assert!(replies.ends_with("Z(I)"));
         client

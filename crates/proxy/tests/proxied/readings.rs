@@ -9,21 +9,28 @@ const SCHEMA: &str = "
     CREATE SCHEMA london; CREATE TABLE london.pay AS TABLE pay;
     CREATE ROLE clerk; GRANT SELECT ON pay TO clerk";
 
-/// The session moves at each `|`, and runs its statement at each `?`. A plan from Tokyo counts one row, and
-/// any other none.
+/// The session moves at each `|`, and runs its statement at each `?`. At `elsewhere`, another database gets a
+/// schema. A plan from Tokyo counts one row, and any other none.
 const DIALOGUES: &[(&str, &str)] = &[
     ("|, ?, |, ?", "11"),
     ("|, SET search_path = london, ?, |, ?", "00"),
     ("SET search_path = london, |, ?", "0"),
     ("SET search_path = london, |, RESET search_path, ?", "1"),
     ("|, SET ROLE clerk, ?", "0"),
+    ("elsewhere, |, ?", "1"),
+    ("CREATE TEMP TABLE scratch (), |, ?", "0"),
     ("|, ALTER TABLE pay ADD one int, ?", "0"),
     ("ALTER TABLE pay ADD two int, |, ?", "0"),
     ("|, SET search_path = london, ?, RESET search_path, SET TIME ZONE 9, |, ?", "01"),
     ("SET TIME ZONE 'Asia/Tokyo', SET search_path = london, ?, SET TIME ZONE 0, |, ?", "11"),
 ];
 
-async fn counts(mut client: Raw, dialogue: &str, moves: impl AsyncFn(&mut Raw)) -> String {
+async fn counts(
+    stage: &Stage,
+    mut client: Raw,
+    dialogue: &str,
+    moves: impl AsyncFn(&mut Raw),
+) -> String {
     let count = parse("p", "SELECT count(*) FROM pay WHERE at >= '2020-01-01'");
     client.say("SET TIME ZONE 'Asia/Tokyo'").await;
     assert_eq!(client.ask(&synced(&[count, call("p")])).await, "1 2 T D(1) C Z(I)");
@@ -32,6 +39,11 @@ async fn counts(mut client: Raw, dialogue: &str, moves: impl AsyncFn(&mut Raw)) 
     for step in dialogue.split(", ") {
         match step {
             "|" => moves(&mut client).await,
+            "elsewhere" => {
+                let change = "DROP SCHEMA IF EXISTS tenant; CREATE SCHEMA tenant";
+                let mut other = stage.client_of("baton", "other").await;
+                assert!(!other.say(change).await.contains("E("));
+            }
             "?" => {
                 let replies = client.ask(&synced(&[call("p")])).await;
                 counts += replies.trim_start_matches("2 T D(").trim_end_matches(") C Z(I)");
@@ -44,12 +56,17 @@ async fn counts(mut client: Raw, dialogue: &str, moves: impl AsyncFn(&mut Raw)) 
 
 async fn compare(stage: &Stage) {
     stage.direct().await.say(SCHEMA).await;
+    stage.direct().await.say("CREATE DATABASE other").await;
     for &(dialogue, expected) in DIALOGUES {
         stage.restart_the_dead().await;
-        assert_eq!(counts(stage.direct().await, dialogue, async |_| {}).await, expected);
+        assert_eq!(counts(stage, stage.direct().await, dialogue, async |_| {}).await, expected);
         stage.direct().await.say("ALTER TABLE pay DROP IF EXISTS one, DROP IF EXISTS two").await;
         let moves = async |client: &mut Raw| stage.lose_node(client).await;
-        assert_eq!(counts(stage.client().await, dialogue, moves).await, expected, "{dialogue}");
+        assert_eq!(
+            counts(stage, stage.client().await, dialogue, moves).await,
+            expected,
+            "{dialogue}"
+        );
     }
 }
 
@@ -57,6 +74,8 @@ async fn compare(stage: &Stage) {
 fn a_moved_statement_keeps_its_reading_only_while_its_plan_would_hold() {
     tell_once(0, None, compare);
     tell_at_the_level_before(compare);
+    let with_bug = || tell_once(0, Some("basis-has-all-databases"), compare);
+    assert!(std::panic::catch_unwind(with_bug).is_err());
 }
 
 #[test]
