@@ -134,6 +134,12 @@ impl Source<'_> {
             let in_condition = trigger.condition.iter().flat_map(StoredSql::objects);
             depends(out, object, whole(relation.oid), "a");
             self.needs(out, object, in_condition.chain([trigger.function]));
+            if let Relation::Table(table) = relation
+                && let Some(origin) = table.origin_of(trigger.oid)
+            {
+                depends(out, object, ("pg_trigger", origin, 0), "P");
+                depends(out, object, whole(table.oid), "S");
+            }
             if trigger.deferral.is_some() {
                 depends(out, ("pg_constraint", trigger.oid + 1, 0), object, "i");
             }

@@ -167,6 +167,7 @@ scripts!(
     declared_types,
     domains,
     domains_in_branches,
+    dumped_triggers,
     enums_and_schemas,
     event_triggers,
     extensions,
