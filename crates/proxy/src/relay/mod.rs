@@ -149,7 +149,9 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         last_words: None,
         has_reset_to_seat: false,
     };
-    let ending = relay.run(place, Pipe::new({ link }.stream)).await;
+    // The rest of the link must go now, or the first node would never see its connection close.
+    let node = Pipe::new({ link }.stream);
+    let ending = relay.run(place, node).await;
     let is_deserted = relay.client.has_ended || relay.client.is_broken;
     let mut session = Box::pin(relay.part(ending)).await;
     drop(visit);
