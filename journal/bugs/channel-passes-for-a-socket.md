@@ -21,6 +21,8 @@
 
 A timer on the node for a flush that waits for credit would need no new frame. But the proxy's kernel takes replies in steps of a megabyte, so that timer would also close a client that reads slowly and steadily.
 
+**The fix's own bug,** which the story `upgrades.rs` found: each stop of a node took 2 s more. The node now waited for the proxy's close, and a temporary in `relay` kept a session's first connection open for good. The proxy drops that, but one of 0.9.0 still costs a stop those 2 s.
+
 **Test:** `crates/proxy/tests/proxied/channels.rs`. The consumer's keepalive has none there, since the simulator's keepalives ignore these settings.
 
 **Cost:** A stop of a node takes its whole grace while a proxy is frozen. A transaction whose request waits behind a healed cut gets `40001` after 4 s, where it might have gone on later. A session whose resumption waits for longer than `--hold-seconds` is reset. A cancel for another proxy's session makes a connection.

@@ -92,6 +92,16 @@ fn a_drain_waits_until_the_proxy_has_its_long_replies() {
 }
 
 #[test]
+fn it_ends_as_soon_as_the_proxy_has_moved_its_sessions() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let node = client.node().await;
+        within(1000, stage.nodes[node].stop()).await;
+        assert_ne!(client.node().await, node);
+    });
+}
+
+#[test]
 fn a_session_on_a_connection_of_its_own_outlasts_that_too() {
     tell(async |stage| {
         let mut client = stage.client().await;
