@@ -203,6 +203,13 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A table's functions ran with the follower's rights](bugs/check-function-becomes-a-superuser.md)
 - [The follower wrote to whatever had the name](bugs/renamed-table-gets-anothers-rows.md)
 - [Deleting one of two equal rows can stop the follower](bugs/deleted-duplicate-stops-the-follower.md)
+- [The cut-over misses a change of parentheses or of a time's precision](bugs/cut-over-misses-a-precedence.md)
+- [A column that is widened on the target first gets other values](bugs/widened-column-gets-other-values.md)
+- [A database's owner takes the follower's rights through its search path](bugs/databases-path-lends-the-followers-rights.md)
+- [A superuser's function lends the follower's rights to those that its text calls](bugs/routines-text-lends-the-followers-rights.md)
+- [A check's function can set a sequence, and leave a lock with the follower](bugs/check-leaves-a-lock.md)
+- [The follower stops at a check that the table's owner can't run](bugs/owner-cannot-run-its-check.md)
+- [A move that 0.9.0 began with an edited dump is refused at the cut-over](bugs/older-move-is-refused.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
 - [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)

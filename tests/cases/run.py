@@ -37,6 +37,8 @@ def run(case: Case, port: int) -> tuple[int | None, str]:
     path = HERE / case.name
     command = [HERE / "run-sql", path] if path.suffix == ".sql" else [path]
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile() as output:
+        # Under root, PostgreSQL runs as another user.
+        os.chmod(folder, 0o711)
         process = subprocess.Popen(
             command,
             env=os.environ | {"PORT": str(port), "TMPDIR": folder},
