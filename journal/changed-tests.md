@@ -665,3 +665,48 @@ The reader was a model that had written none of them.
 `full_links::a_pace_comes_and_goes_with_congestion` required no pace 15 s after its load, on links that still carried only 1,500 packets a second. After other commits, one node had 2 to 3 ms then. A trace showed bursts of hundreds of blocks 2, 8 and 13 s after the load, which fits the passes that keep statistics fresh. Those did fill the links, so the pace was right, and the test's premise was wrong. A lower gain hides that, but doesn't change it.
 
 A rewrite widened the links as the load ended (cd52fbe0). A second reader found it looser, since a pace that kept itself going on narrow links would have passed. So the test is as it was, and passes with [the lower pace](pace-by-congestion.md#on-separate-machines) that was chosen for other reasons.
+
+## From 0.9.0 to f39e700a
+
+Three second readers, who had written none of these changes, read the lines that tests and checkers lost since bb4ed197. They ran nothing.
+
+### Weaker
+
+| Test | Commit | What changed | Verdict | Reason, and what restores it |
+|-|-|-|-|-|
+| cli `many_wide_routines_leave_the_catalogs_readable` | 13b3780f | A `COMMIT` comes between `REASSIGN OWNED` and `DROP OWNED`. | Weaker | The test was new, but right: without the commit [the drop takes minutes](bugs/many-routines-close-the-catalogs.md). That is a known issue with no test. **Restore:** keep the first form as an expected failure, with a time limit. |
+| `slices/disputes.rs`, `twins.rs`, and in `rollbacks.rs` the lone root's story and `a_server_stops_a_root_…` | a86a48f9, 85bc851f | They run only at level 4, to meet the new stored fields. | The assertions are as strict. Level 3 is not covered | A cluster is at level 3 until `baton finalize`, and these stories don't show a late witness or `--accept-older` there. **Restore:** run both levels, as `a_server_that_missed_a_wanted_rollback_only_exits` has since 577f6be2. |
+| `a_proxy_and_nodes_of_different_releases_do_without_trunks`, and the rolls in `pids.rs` and `receipts.rs` | b647c2f7 | They still play 0.8 and 0.9, which are now two releases and one release back. | As strict for that pair, which this program can't meet | No proxied story pairs a proxy of 0.9.0 with these nodes, or the reverse, though keepalives and vouchers are new between them. **Restore:** add a story for `(0, -1)` and `(-1, 0)`. |
+| `test_changes_that_were_undone_are_noticed` | d0a52778 | After two tables or schemas swap names and swap back, the rows must be equal, not named as wrong. | Rightly changed, with a gap | The old entries required a write to the wrong table. But nothing shows now that `--finish` doubts a table whose schema was renamed and renamed back. **Restore:** make the rows differ on the target too, and require it to name them. |
+
+### As strict, or rightly changed
+
+| Test | Commit | What changed | Verdict | Reason |
+|-|-|-|-|-|
+| Seven tests of what waited for level 3, in proxied `audit`, `gathering` and `territories`, and sessions `feed`, `least_privilege`, `replicas` and `times` | b647c2f7 | Deleted. | Rightly deleted | Each needs this program to run at level 2, which it refuses, and the branches that they tested are gone. `hot_rows.rs` still has sessions meet for a row. |
+| `membership`'s `levels.rs`, `rolls.rs`, `system_area.rs`, proxied `moves.rs`, `much_damage.rs`, cli `formats.rs` | b647c2f7, af01e994, 0c41e9d3 | Levels and releases are counted one further. | As strict | Each exact level is still exact. The stories of older data store what they did before. |
+| `a_server_that_missed_a_wanted_rollback_only_exits` | a86a48f9, 577f6be2 | Its lost run admits a node. Its nine earlier shapes now require the root to stop until `--accept-older`. | The test was wrong | Those shapes can't be told from [an accident](bugs/older-root-outvotes-its-witness.md). The new story also checks the reads and the skip of lives, and replaces an expected failure and a planted bug. The stop is a cost in availability. |
+| `assert_nobody_is_admitted` | a86a48f9 | One server must exit, not all. | As strict | The root must now stop, and no other server may have served. |
+| `versions_that_follow_the_loss_of_their_block_…` | 16234b6d, ce157137, d5c2908f | 24 updates in place of 8, which no longer left the leaf. A pause of 200 ms came and went. | As strict, since d5c2908f | A second reader found that the later updates might not spill either. The story now asserts that they do. That adds a checkpoint before its second read. |
+| `a_transaction_outlasts_a_cut_of_every_trunk` | d5c2908f | It also asserts that no trunk counted as dead. | Stricter | The commit must still succeed. That mark alone can now catch the planted bug, so nothing shows that a client would notice it. |
+| `a_crowd_of_wrong_passwords_is_cut_short_…`, and the unit test in `brake.rs` | f569a70b | Up to three guesses a second after the first 30, for at most 32 s, in place of under 50 in all. The unit test counts only guesses that end within its minute. | Rightly changed | The wait is now 30 s, not 3. The rate is the same, and some guesses must still be refused. The unit test's bound of 73 has three to spare. |
+| `no_line_of_csv_hides_those_after_it`, and psql 18's expected failure | 01552020 | A last `\.` that could be a row gets `22P04`, whatever the client's name. | Rightly changed | The old rows required [a guess](bugs/end-marker-cuts-a-csv-load.md). Each answer is exact, and lines in the middle are tested as before. Two loads that used to succeed are now refused. |
+| `a_running_stream_refuses_a_partition_whose_parent_was_secured_…` | c6a2e4e6 | The writer secures the parent itself, after its write. | As strict | Another session's `ALTER` now waits for the writer. The assertions are the same, and a new story with a planted bug has the old shape. |
+| `a_message_and_a_change_of_a_publication_…` | ddb64636 | The publication is for all tables. | As strict | Only that kind still waits for a new table. The wait is asserted, and both limits are unchanged. |
+| `state_that_is_made_up_gives_no_rights` | 47f34a8d | A demoted superuser's setting outlasts a move. | The test was wrong | PostgreSQL keeps it too. A borrowed or altered voucher must end the session. |
+| `so_is_a_call_that_has_departed` | 851c6f24 | The node is killed at the mark, not by polling for it. | As strict | On one seed the reply came first. The same assertions prove the kill. It no longer tries the 5 µs after the mark. |
+| `an_object_that_is_missing_altered_or_cut_short_…` | bba2de0c | It writes until the last piece is needed. | The test was wrong | On 4 of 30 seeds it damaged a piece that no restore reads. The assertions are the same. |
+| `test_a_copy_is_promoted_…`, the unit tests of `follow`'s `script.rs` and `apply` | 6939c2e9, d0a52778 | A shared function and new fields. An unknown `SET` is refused, not ignored. | As strict | |
+| The simulator's subscribers, `compare scale`, `outlines.rs`, `readings.rs`, `bucket.rs`, cli `harness.rs` and `huge_rows.rs` | Several | More checks, inputs and faults. | Stricter | The old ones keep their limits. The 2 s in `huge_rows.rs` is an exception to a check that is new. |
+| `tests/levels/by-hand.txt` | Several | 17 encoders have new digests or names. | Not a test of behaviour | Their commits say that the bytes are the same. The readers did not compare them. |
+
+### Cases that need a running cluster at level 2
+
+This program can't join one, so the suites restate them. A simulated node of the older release runs today's code, so they require the refusal, where the cases looked for the harm.
+
+| Case | Restated as | Verdict |
+|-|-|-|
+| `keeping/interval-text-passes-a-unique-index-twice` | `rolls::revised_branches::an_interval_that_was_split_otherwise_…`, and cli `revised` | As strict. Amid the roll the index is not read, and the same text gets `55000`. On backups that the real 0.8.0 and 0.9.0 made, a second insert gets `23505`. |
+| `keeping/new-catalog-closes-the-way-back` | `rolls::way_back` | As strict. All three definitions must get `55000`, and succeed once the level is raised. |
+| `leads/new-function-closes-the-way-back` | The same | Narrower. It has one of the three calls, and two others. `released.txt` has `pg_current_wal_lsn` and `pg_stat_clear_snapshot` at level 3, but no view in the test names them. **Restore:** add those two views. |
+| `keeping/clear-notifications-outlast-the-wipe` | `notifications_in_the_clear_do_not_outlast_a_purge_of_everything` | As strict for the purge. It shows the payload in storage first, and has a long one too. But a planted bug stores it, not 0.8.0, and it searches storage, not a backup. |

@@ -11,7 +11,7 @@ process's memory. Measured with a small program that fills mimalloc's heap with 
 
 So the program uses mimalloc, which asks for huge pages by default.
 
-**What that broke.** On this machine the first touch of a huge page takes up to 10 ms, because the
+**What that broke.** On the test machine the first touch of a huge page takes up to 10 ms, because the
 host must supply it too. Four threads that each allocated 160 MB over five seconds met 160 stalls of
 over 1 ms. In a node, each would hold up all sessions of a worker.
 

@@ -92,7 +92,7 @@ On a crowded machine, `test_postgres_subscribes_through_kills` once lost its con
 
 ## What was seen
 
-The shared cases pass, with PostgreSQL 15 and 18 as subscribers and with Debezium 3.7.1. `every-write-is-streamed` assumes that an addition can be overtaken, so it was run with that transaction committing first.
+The cases that were written for the feed pass, with PostgreSQL 15 and 18 as subscribers and with Debezium 3.7.1. `every-write-is-streamed` assumes that an addition can be overtaken, so it was run with that transaction committing first.
 
 Debezium needed no change. For 22 columns of different types and every kind of change, and for an incremental snapshot, its events have the same rows as from PostgreSQL 15. CI checks that, and runs it through kills, in about 40 s.
 
