@@ -2,7 +2,7 @@
 
 **Found by:** tests of the operator's tools. Tests of storage broke a first fix.
 
-**Cases:** `t-operator/bad-sector-stops-growth`, `t-storage/passing-read-error-empties-new-mirrors`
+**Cases:** `bad-sector-stops-growth`, `passing-read-error-empties-new-mirrors`
 
 **How it showed:** A new mirror stayed at 99% for as long as the lone server's disk failed to read a block. So the database had no second copy of anything,
 just when its only disk was failing.

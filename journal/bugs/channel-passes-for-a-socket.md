@@ -15,8 +15,8 @@
 | `trunks/late-cancel-hits-a-later-statement` | TCP delivered a cancel after a cut had healed, and it stopped a later statement on another node. | A cancel on a trunk of level 4 is only for the seat that has its key. |
 | `trunks/cancel-is-lost-with-another-trunk` | A cancel went into a dead trunk that its session did not use. | It goes on the session's own. If that loses it, the session is resumed with it. |
 | `promised/healed-cut-holds-proxied-sessions` | Sessions waited 12 s after a cut of 14 s had healed. | Those that wait on a silent trunk are resumed once the beats have been back for 4 s. |
-| `t-clients/own-connection-hangs-its-session` | A session that had gone to a connection of its own hung when that fell silent. | The proxy minds it as it does a trunk. |
-| `t-clients/vanished-consumer-keeps-its-slot` | The proxy gave a replication client no keepalive. | It gives it a session's default. |
+| `own-connection-hangs-its-session` | A session that had gone to a connection of its own hung when that fell silent. | The proxy minds it as it does a trunk. |
+| `vanished-consumer-keeps-its-slot` | The proxy gave a replication client no keepalive. | It gives it a session's default. |
 | `trunks/held-log-ins-are-dropped` | Log-ins that the proxy itself kept waiting were closed to make room for newer ones. | A stranger's fair time starts anew while no node takes sessions. |
 
 A timer on the node for a flush that waits for credit would need no new frame. But the proxy's kernel takes replies in steps of a megabyte, so that timer would also close a client that reads slowly and steadily.

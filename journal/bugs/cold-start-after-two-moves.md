@@ -2,7 +2,7 @@
 
 **Found by:** tests of storage.
 
-**Cases:** `t-storage/cold-start-after-two-moves`
+**Cases:** `cold-start-after-two-moves`
 
 **How it showed:** One mirror was down while both others moved. After a restart of everything, all three waited for each other. No release had this bug.
 

@@ -8,7 +8,7 @@
 
 **Cause:** A start read a damaged block as the time 0. While the block was damaged, commits stored no time, and counted the next minute as stored.
 
-**Fix:** The time is kept in two blocks, and either is enough. A start tries for 10 s while it has neither and one may yet be read. A commit makes a lost block anew, and waits if it can write neither. If both are lost or stay unreadable, nothing is left that knows the time, so the start logs an error and goes on. To refuse would end the database, since `baton check` needs a node. The first fix did wait without end, and one bad sector of a retired node then kept every node from starting (`t-storage/bad-sector-in-an-old-time-stops-every-node`).
+**Fix:** The time is kept in two blocks, and either is enough. A start tries for 10 s while it has neither and one may yet be read. A commit makes a lost block anew, and waits if it can write neither. If both are lost or stay unreadable, nothing is left that knows the time, so the start logs an error and goes on. To refuse would end the database, since `baton check` needs a node. The first fix did wait without end, and one bad sector of a retired node then kept every node from starting (`bad-sector-in-an-old-time-stops-every-node`).
 
 The second block needs no level. It has the format of the first, at an address that 0.9.0 never reads, and the later of the two counts. A slot that only 0.9.0 has used has just the first.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the fixes to storage and the feed.
 
-**Cases:** None. It was noted with `t-storage/retired-partition-shows-secured-rows`.
+**Cases:** None. It was noted with `retired-partition-shows-secured-rows`.
 
 **How it showed:** A table is written, then secured, and dropped before the stream is read. A role without `BYPASSRLS` is sent the rows. If one transaction wrote and secured it, no query of that role could ever have seen them.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the operator's tools.
 
-**Cases:** `t-operator/dump-enables-a-partitions-trigger`
+**Cases:** `dump-enables-a-partitions-trigger`
 
 **How it showed:** A parent's trigger was disabled on a partition whose name sorts first. The dump disabled it before making it, so the load printed an error, and the trigger then fired.
 

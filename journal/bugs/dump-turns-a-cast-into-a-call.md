@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the operator's tools.
 
-**Cases:** `t-operator/dump-turns-a-cast-into-a-call`
+**Cases:** `dump-turns-a-cast-into-a-call`
 
 **How it showed:** A view and a generated column cast with `money_t(amount)`, and the domain was renamed to `cents`, which was also a function. The dump loaded with no error, and gave 25,000 for 250.
 

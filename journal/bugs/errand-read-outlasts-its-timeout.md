@@ -2,7 +2,7 @@
 
 **Found by.** Tests of histories.
 
-**Cases.** `t-history/errand-read-outlasts-its-timeout`
+**Cases.** `errand-read-outlasts-its-timeout`
 
 **How it showed.** While storage and a hot row's home were frozen, a read of that row on another node ignored its `statement_timeout` of 1 s
 until they woke.

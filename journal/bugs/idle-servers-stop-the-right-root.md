@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the fixes to storage and the feed.
 
-**Cases:** `t-storage/idle-servers-stop-the-right-root`
+**Cases:** `idle-servers-stop-the-right-root`
 
 **How it showed:** Two of three block servers ran for 7 s beside a root that had been put back by accident. No node ran. When the root was started on its latest directory, they exited and stopped it, and only a backup was left. With 0.9.0 they exit too.
 

@@ -2,7 +2,7 @@
 
 **Found by:** tests of the operator's tools, and the [first fix](snapshot-from-before-a-rollback.md)'s own list of what it left open.
 
-**Cases:** `t-operator/later-snapshot-is-merged-after-abandon`, `t-operator/later-snapshot-unseats-a-mirror`
+**Cases:** `later-snapshot-is-merged-after-abandon`, `later-snapshot-unseats-a-mirror`
 
 **How it showed:** Undone transfers came back, half of an acknowledged one was gone, and `baton check` found nothing. It took a rollback of the whole set,
 a mirror that later started on a snapshot from before it, and one of these: an `abandon` in between, both other mirrors rebuilt, one rebuilt and the

@@ -2,7 +2,7 @@
 
 **Found by.** Tests of histories.
 
-**Cases.** `t-history/lost-reset-strands-a-committer`
+**Cases.** `lost-reset-strands-a-committer`
 
 **How it showed.** A node was unplugged for 1.5 s while its clients committed. All 12 had heard nothing 40 s after it served again.
 

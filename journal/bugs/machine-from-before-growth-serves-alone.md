@@ -2,7 +2,7 @@
 
 **Found by:** tests of the operator's tools.
 
-**Cases:** `t-operator/machine-from-before-growth-serves-alone`
+**Cases:** `machine-from-before-growth-serves-alone`
 
 **How it showed:** The first machine came back from a snapshot of the lone server, with its old options, while the other two mirrors ran. Its node showed
 10 of 60 rows, and acknowledged commits that the cluster never saw. No release had this bug.

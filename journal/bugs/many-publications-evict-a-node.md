@@ -2,7 +2,7 @@
 
 **Found by:** the tester of leads.
 
-**Cases:** `leads/first-slot-evicts-a-node`, `leads/publication-names-evict-a-node`, `leads/publication-tables-evict-a-node`, `t-storage/long-publish-option-evicts-a-node`
+**Cases:** `leads/first-slot-evicts-a-node`, `leads/publication-names-evict-a-node`, `leads/publication-tables-evict-a-node`, `long-publish-option-evicts-a-node`
 
 **How it showed:** With 100 publications of 4,000 tables each, making the first slot or reading `pg_publication_tables` had the node evicted. So did dropping 250,000 names among 6,000 publications, and a `publish` option of 100 MB.
 

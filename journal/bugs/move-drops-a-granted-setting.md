@@ -2,7 +2,7 @@
 
 **Found by:** the testers of the proxy's trunks and of applications.
 
-**Cases:** `trunks/move-drops-a-granted-setting`, `shops/move-drops-a-granted-setting`, `t-clients/move-adopts-a-new-default`
+**Cases:** `trunks/move-drops-a-granted-setting`, `shops/move-drops-a-granted-setting`, `move-adopts-a-new-default`
 
 **How it showed:** A loader got `session_replication_role = replica` from a `SECURITY DEFINER` function. The proxy moved it, the setting was `origin` again, and triggers posted its rows twice. The other way round, a role's new default of `replica` reached its open sessions as they moved, and their triggers stopped.
 

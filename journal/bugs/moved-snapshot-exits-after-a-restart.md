@@ -2,7 +2,7 @@
 
 **Found by:** tests of storage.
 
-**Cases:** `t-storage/moved-snapshot-exits-after-a-restart`
+**Cases:** `moved-snapshot-exits-after-a-restart`
 
 **How it showed:** A mirror moved with an older snapshot, and was restarted while it waited for another mirror. It exited as replaced, by a server that was
 gone. Nothing was lost.

@@ -2,7 +2,7 @@
 
 **Found by:** tests of the operator's tools.
 
-**Cases:** `t-operator/older-folder-grows-unnoticed`
+**Cases:** `older-folder-grows-unnoticed`
 
 **How it showed:** A lone server came back on an older folder with `--mirrors`, while a node that saw more kept running. Once that node was restarted, it
 showed 10 of 60 rows. No release had this bug.

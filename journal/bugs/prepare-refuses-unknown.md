@@ -2,7 +2,7 @@
 
 **Found by:** the tester of clients.
 
-**Cases:** `t-clients/prepare-refuses-unknown.sql`
+**Cases:** `prepare-refuses-unknown.sql`
 
 **How it showed:** `PREPARE p (unknown) AS ...` got `42P08`, whatever the query. PostgreSQL infers the type.
 

@@ -2,7 +2,7 @@
 
 **Found by.** Tests of the clients.
 
-**Cases.** `t-clients/probe-breaks-go-copy`
+**Cases.** `probe-breaks-go-copy`
 
 **How it showed.** A `CopyIn` of over 64 KiB that waited half a second for a lock or for storage failed with `unknown response during CopyIn: 'S'`.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the fixes to storage and the feed.
 
-**Cases:** `t-storage/rebuilt-mirror-forgets-an-acceptance`
+**Cases:** `rebuilt-mirror-forgets-an-acceptance`
 
 **How it showed:** The operator had accepted the loss on all three mirrors, and two later got new disks. When the block server with the later data was started again, those two stopped.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the fixes to storage and the feed.
 
-**Cases:** `t-storage/retired-partition-shows-secured-rows`
+**Cases:** `retired-partition-shows-secured-rows`
 
 **How it showed:** A partition's open writer wrote a row after the parent's `ENABLE ROW LEVEL SECURITY` had committed. The partition was then dropped or detached, or the parent lost its row security. A role without `BYPASSRLS` was sent the row.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of clients.
 
-**Cases:** `t-clients/revoked-default-role-ends-a-session`
+**Cases:** `revoked-default-role-ends-a-session`
 
 **How it showed:** Sessions had logged in with a default role, and had chosen another. The first was revoked, and a planned move gave them `57P01`.
 

@@ -2,7 +2,7 @@
 
 **Found by.** Testing
 
-**Cases.** `t-operator/snapshot-sees-later-enum-label`
+**Cases.** `snapshot-sees-later-enum-label`
 
 **How it showed.** A migration added a label and a schema, and recorded itself in a table. An older repeatable-read snapshot saw the label and the
 schema in the system tables, but not the record.

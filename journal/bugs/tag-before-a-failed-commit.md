@@ -2,7 +2,7 @@
 
 **Found by.** Tests of the clients.
 
-**Cases.** `t-clients/tag-before-a-failed-commit`
+**Cases.** `tag-before-a-failed-commit`
 
 **How it showed.** At serializable and outside a block, 115 and 119 of 2,000 inserts were reported as done, and were not stored. PostgreSQL 15 lost none.
 

@@ -2,7 +2,7 @@
 
 **Found by:** the tester of the fixes to storage and the feed.
 
-**Cases:** `t-storage/wanted-rollback-stops-the-root-before-finalize`
+**Cases:** `wanted-rollback-stops-the-root-before-finalize`
 
 **How it showed:** A database that 0.9.0 had made was put back to a snapshot, but for one block server. When that one returned, the root stopped and refused to start. 0.9.0 went on.
 
