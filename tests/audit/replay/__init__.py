@@ -1,0 +1,1 @@
+"""The replay audit. README.md describes it."""
