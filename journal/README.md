@@ -197,6 +197,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [The ID of an attempt that failed early passes to another transaction](bugs/unused-next-id-passes-on.md)
 - [A copy of a server's folder wrote into the original's archive](bugs/copy-writes-into-the-archive.md)
 - [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
+- [Bulk loads abort a node that has the memory that the manual asks for](bugs/bulk-loads-abort-a-node.md)
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
 - [A stream shows a dropped table's rows from before its row security](bugs/dropped-table-shows-rows-from-before-its-security.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)

@@ -1,5 +1,7 @@
 # A compact heap for nodes with little to spare
 
+**This was built in 1f049e88, and [taken back](bugs/bulk-loads-abort-a-node.md).** The measurements still hold.
+
 **Problem.** A node with the memory that the manual asks for [aborted under bulk loads](bugs/bulk-loads-abort-a-node.md). Its own count of
 the heap was within its limit all along.
 

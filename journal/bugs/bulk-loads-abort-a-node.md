@@ -1,4 +1,4 @@
-# Bulk loads aborted a node that had the memory that the manual asks for
+# Open: bulk loads abort a node that has the memory that the manual asks for
 
 **Found by:** the tester of takeovers. Large values beside a half-empty cache were found while fixing it.
 
@@ -10,10 +10,8 @@ In a cgroup of the 232 MiB that the manual asks for, the kernel killed one in th
 **Cause:** mimalloc took up to twice what was in use, and the budgets allowed it 32 MiB, and nothing under a cgroup. Also, work could take the cache's
 vacant room, and the process then needed it twice. [The journal](../compact-heap.md) has the measurements.
 
-**Fix:** A node whose limits leave mimalloc too little slack uses glibc's allocator, or from 2 GiB on makes its cache smaller. Where memory is tight, the
-cache's vacant room counts as used.
+**Fix:** Open. 1f049e88 gave a small node glibc's allocator, cut a large one's cache, and counted the cache's vacant room as used. The case then passed for the 8 of its 16 turns that were run.
 
-**Test:** `tests/cli/bulk_loads.rs`, and `a_container_leaves_the_allocator_its_slack` in `src/memory/mod.rs`.
+It was taken back, since a node of 256 MiB then aborted where it never had: four tests of `tests/clients/test_budgets.py` failed. In the one that was looked at, the node died after 200 wide tables had been made and dropped, for want of 700 KB. That was not traced. Work had half of the spare memory with glibc, where it has a third, so try that share first.
 
-**Cost:** Such a small node has no huge pages, and spent up to a quarter more on bulk work in three noisy runs. With a cold cache it refuses large work as early as with a full one.
-A larger server's cache is cut to about three quarters of its memory.
+**Test:** None. That commit has one, `tests/cli/bulk_loads.rs`.

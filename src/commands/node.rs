@@ -111,7 +111,8 @@ pub fn run(options: Options) -> Result<()> {
     let fitting = config.spill.memory_bytes.min(memory::for_work(cache as usize) / 2);
     config.spill.memory_bytes = query_memory.map_or(fitting, |bytes| bytes as usize);
     config.clients.fit_to_files(machine::most_files());
-    memory::prepare_node(config.cache.capacity_bytes, threads);
+    memory::expect_huge_values();
+    memory::prepare(config.cache.capacity_bytes);
     memory::close_before_freeing(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());

@@ -9,6 +9,7 @@
 use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
+use rustix::process::{Resource, getrlimit};
 
 const EAGER_COMMIT: mi_option_t = 4;
 const ARENA_KIB: mi_option_t = 23;
@@ -20,12 +21,14 @@ const LEAST_ARENA_KIB: c_long = 64 << 10;
 static BEFORE_MAIN: extern "C" fn() = configure;
 
 extern "C" fn configure() {
-    // glibc would reserve 64 MiB for each thread that calls it, and keep what one frees from the others.
-    // SAFETY: no other thread has been started yet.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1)
-    };
+    if getrlimit(Resource::As).current.is_some() {
+        // glibc would reserve 64 MiB for each thread that calls it, though it serves almost nothing.
+        // SAFETY: no other thread has been started yet.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 1)
+        };
+    }
     let (option, value) = match super::data_limit() {
         None => return,
         Some(_) if grow_by_pages() => (EAGER_COMMIT, 0),

@@ -5,11 +5,9 @@
 //! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
 
 mod arenas;
-mod compact;
 mod mapped;
 mod outliver;
 mod thread_cache;
-mod vacancy;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_long;
@@ -71,11 +69,6 @@ const WORKER: Need = Need { resident: 7 << 20, stacks: 8 << 20 };
 /// What the allocator may have taken, and be unable to use for the next block.
 const SLACK: u64 = 32 << 20;
 
-/// mimalloc may take this much that it can't use, and a third of the cache.
-const FAST_SLACK: u64 = 320 << 20;
-/// With this much memory, a node would rather have a smaller cache than the [`compact`] heap.
-const LEAST_FOR_SPEED: u64 = 2 << 30;
-
 /// What `ulimit -v` counts and `ulimit -d` does not: the program, and the unused ends of arenas.
 const UNUSED_ADDRESSES: u64 = 512 << 20;
 /// A smaller heap makes its arenas writable as it goes, and so reserves far more than it uses.
@@ -115,7 +108,7 @@ pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
 /// The cache that a server may fill, given the size that it was told, and what else it keeps that a
 /// node does not.
 ///
-/// Most servers that are within the allocator's slack of their limit would work. So they give up a
+/// Most servers that are within the allocator's slack of `ulimit -d` would work. So they give up a
 /// part of their cache, and are not refused.
 pub fn fit_cache(cache_bytes: u64, workers: usize, extra: Need) -> Result<u64> {
     let address_space = getrlimit(Resource::As).current.unwrap_or(u64::MAX);
@@ -128,12 +121,11 @@ pub fn fit_cache(cache_bytes: u64, workers: usize, extra: Need) -> Result<u64> {
     );
     let limits = Limits::own();
     limits.require_room(cache_bytes, workers, extra)?;
-    let safe = limits.safe_cache(Need::of(workers, extra)).max(cache_bytes / 2);
+    let limit = limits.data.unwrap_or(u64::MAX);
+    let Need { resident, stacks } = Need::of(workers, extra);
+    let safe = limit.saturating_sub(resident + stacks + SLACK).max(cache_bytes / 2);
     if safe < cache_bytes {
-        tracing::warn!(
-            "the cache has only {} MiB, to stay within the memory, a cgroup or `ulimit -d`",
-            safe >> 20
-        );
+        tracing::warn!("`ulimit -d` is tight, so the cache has only {} MiB", safe >> 20);
     }
     Ok(safe.min(cache_bytes))
 }
@@ -151,25 +143,6 @@ impl Limits {
         let info = rustix::system::sysinfo();
         let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
         Self { data: data_limit(), cgroup: own_cgroup_limit(), machine }
-    }
-
-    /// What is left for the cache and the allocator's slack.
-    fn room(&self, need: Need) -> u64 {
-        let data = self.data.map(|limit| limit.saturating_sub(need.stacks));
-        let least = [data, self.cgroup].into_iter().flatten().fold(self.machine, u64::min);
-        least.saturating_sub(need.resident)
-    }
-
-    /// The largest cache for which mimalloc has enough slack.
-    fn fast_cache(&self, need: Need) -> u64 {
-        self.room(need).saturating_sub(FAST_SLACK) / 4 * 3
-    }
-
-    fn safe_cache(&self, need: Need) -> u64 {
-        match self.room(need) {
-            LEAST_FOR_SPEED.. => self.fast_cache(need),
-            room => room.saturating_sub(SLACK.max(room / 5)),
-        }
     }
 
     /// Refuses a cache and workers that the process could not fill and use without running out of memory.
@@ -248,21 +221,8 @@ pub fn for_work(cache_bytes: usize) -> usize {
     spare.min(WORK_BYTES + cache_bytes / 4)
 }
 
-/// Prepares a node's heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
-pub fn prepare_node(cache_bytes: usize, workers: usize) {
-    let spare = (available() as usize).saturating_sub(cache_bytes);
-    vacancy::reserve(cache_bytes, spare);
-    if cache_bytes as u64 > Limits::own().fast_cache(Need::of(workers, Need::default())) {
-        // This heap wastes less, so work may have more.
-        heap::set_budget(cache_bytes, spare / 2);
-        compact::enable();
-    } else {
-        expect_huge_values();
-        prepare(cache_bytes);
-    }
-}
-
-fn prepare(cache_bytes: usize) {
+/// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
+pub fn prepare(cache_bytes: usize) {
     heap::set_budget(cache_bytes, for_work(cache_bytes));
     set_purge_delay(NEVER);
     if !arenas::grow_by_pages() {
@@ -300,7 +260,7 @@ pub fn prepare_storage(cache_bytes: usize) {
 /// For a node, whose clients decide how large its blocks are. A large one has room for the holes
 /// that they leave, and is spared the first touch of each. A buffer that doubles leaves holes as large
 /// as itself, so that takes several times what work may use.
-fn expect_huge_values() {
+pub fn expect_huge_values() {
     if available() < 4 * WORK_BYTES as u64 {
         mapped::enable();
     }
@@ -406,18 +366,6 @@ mod tests {
         let refusal = check(128, buffers).unwrap_err();
         assert!(refusal.contains("196 MiB of memory, and its container or cgroup allows 128"));
         assert_eq!([check(196, buffers), check(128, super::Need::default())], [Ok(()), Ok(())]);
-    }
-
-    /// With 800 MiB of cache and four workers, bulk loads took mimalloc to 1,154 MiB.
-    #[test]
-    fn a_container_leaves_the_allocator_its_slack() {
-        let within = |mebibytes: u64| {
-            let limits = super::Limits { data: None, cgroup: Some(mebibytes << 20), machine: !0 };
-            let need = super::Need::of(4, super::Need::default());
-            [limits.fast_cache(need) >> 20, limits.safe_cache(need) >> 20]
-        };
-        assert_eq!(within(1154), [585, 880]);
-        assert_eq!(within(32_768), [24_295, 24_295]);
     }
 
     #[test]

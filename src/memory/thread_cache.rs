@@ -12,8 +12,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::NonNull;
 
-use super::compact::Heap;
-use super::vacancy;
+use mimalloc::MiMalloc;
 
 const ALIGN: usize = 16;
 /// Classes are [`ALIGN`] apart up to this size, and [`COARSE_STEP`] apart up to [`LARGEST`].
@@ -90,7 +89,7 @@ impl Drop for FreeLists {
         for (class, list) in self.0.iter().enumerate() {
             while let Some(block) = list.pop() {
                 // SAFETY: by the invariant, the block was allocated with this layout.
-                unsafe { Heap.dealloc(block.as_ptr(), Class(class).layout()) };
+                unsafe { MiMalloc.dealloc(block.as_ptr(), Class(class).layout()) };
             }
         }
     }
@@ -109,21 +108,17 @@ pub struct ThreadCache;
 unsafe impl GlobalAlloc for ThreadCache {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let Some(class) = Class::of(layout) else {
-            vacancy::note(layout.size(), 1);
-            return unsafe { Heap.alloc(layout) };
-        };
+        let Some(class) = Class::of(layout) else { return unsafe { MiMalloc.alloc(layout) } };
         match FREE.try_with(|free| free.0[class.0].pop()) {
             Ok(Some(block)) => block.as_ptr(),
-            _ => unsafe { Heap.alloc(class.layout()) },
+            _ => unsafe { MiMalloc.alloc(class.layout()) },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if Class::of(layout).is_none() {
-            vacancy::note(layout.size(), 1);
-            return unsafe { Heap.alloc_zeroed(layout) };
+            return unsafe { MiMalloc.alloc_zeroed(layout) };
         }
         let block = unsafe { self.alloc(layout) };
         if !block.is_null() {
@@ -136,11 +131,7 @@ unsafe impl GlobalAlloc for ThreadCache {
     unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
         let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
         match (Class::of(old), Class::of(new)) {
-            (None, None) => {
-                vacancy::note(old.size(), -1);
-                vacancy::note(size, 1);
-                unsafe { Heap.realloc(block, old, size) }
-            }
+            (None, None) => unsafe { MiMalloc.realloc(block, old, size) },
             (from, to) if from == to => block,
             _ => {
                 let moved = unsafe { self.alloc(new) };
@@ -156,11 +147,10 @@ unsafe impl GlobalAlloc for ThreadCache {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let Some(class) = Class::of(layout) else {
-            vacancy::note(layout.size(), -1);
-            return unsafe { Heap.dealloc(block, layout) };
+            return unsafe { MiMalloc.dealloc(block, layout) };
         };
         if FREE.try_with(|free| unsafe { free.0[class.0].push(block) }) != Ok(true) {
-            unsafe { Heap.dealloc(block, class.layout()) };
+            unsafe { MiMalloc.dealloc(block, class.layout()) };
         }
     }
 }

@@ -5,7 +5,6 @@ mod backup;
 mod bank;
 mod bucket;
 mod built_ins;
-mod bulk_loads;
 mod day_to_day;
 mod errors;
 mod formats;
