@@ -12,10 +12,14 @@ MATCHES = ", ".join(["repeat('a', 100000) LIKE '%' || repeat('a_', n) || 'b%'"] 
 
 work = "pg_sleep(5)" if os.environ.get("CONTROL") else MATCHES
 with psycopg.connect(port=sys.argv[1], autocommit=True) as session:
+    # Parsing and planning do heed a cancel, and can take 0.2 s on busy cores.
+    statement = f"SELECT {work} FROM generate_series(200, $1::int) n"
+    session.execute(f"PREPARE work AS {statement}")
+    session.execute("EXECUTE work(0)")
     threading.Timer(0.2, session.cancel).start()
     start = time.monotonic()
     try:
-        session.execute(f"SELECT {work} FROM generate_series(200, 200) n")
+        session.execute("EXECUTE work(200)")
         state = None
     except psycopg.Error as error:
         state = error.sqlstate
