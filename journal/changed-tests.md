@@ -710,3 +710,12 @@ This program can't join one, so the suites restate them. A simulated node of the
 | `keeping/new-catalog-closes-the-way-back` | `rolls::way_back` | As strict. All three definitions must get `55000`, and succeed once the level is raised. |
 | `leads/new-function-closes-the-way-back` | The same | Narrower. It has one of the three calls, and two others. `released.txt` has `pg_current_wal_lsn` and `pg_stat_clear_snapshot` at level 3, but no view in the test names them. **Restore:** add those two views. |
 | `keeping/clear-notifications-outlast-the-wipe` | `notifications_in_the_clear_do_not_outlast_a_purge_of_everything` | As strict for the purge. It shows the payload in storage first, and has a long one too. But a planted bug stores it, not 0.8.0, and it searches storage, not a backup. |
+
+## A cancel's clock, and the compact heap's tests
+
+Both were read, not run. The counts are the author's.
+
+| Test | Commit | What changed | Verdict | Reason |
+|-|-|-|-|-|
+| `sessions/cancel-waits-for-a-busy-worker` | 1237fd69 | The statement is prepared, and run on no rows, before the clock starts. | The test was wrong. As strict | A cancel that came during planning was heeded, which hid the bug in 4 of 24 runs on crowded cores, and now in none. The row's work, the 0.2 s and the codes are the same, and the control still passes. |
+| cli `bulk_loads.rs`, and `a_container_leaves_the_allocator_its_slack` | 6e18638e | Removed with the fix that they tested. | Weaker: nothing replaces them | The unit test is outdated, since its code is gone. The three cli tests were not wrong: they ask what the manual still promises. [The bug](bugs/bulk-loads-abort-a-node.md) is a known issue again, but has no test. **Restore:** bring back `two_small_nodes_reload_a_table_in_turn`, or its case, as an expected failure. |
