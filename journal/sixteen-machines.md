@@ -118,3 +118,8 @@ These machines were quieter than the earlier ones, and the set-up was the same. 
 The books of both programs were correct after all their runs.
 
 **What bounds it.** A connection has 150 ms for each transaction, and the median takes half of that, so any client machine or node that is twice as slow for a while falls behind. Only a shorter chain of round trips would widen that margin. The target of 150,000 flat out needs the same, since 9,000 connections at 80 ms each make 112,000.
+
+## The runs for 0.10.0
+
+Three questions are left that one machine can't answer, since its nodes share their cores and have no network between them. Does sparing a node's buckets gain anything? Which hops make up the wait for a block? And do the cures of the commit, of hot rows and of the feed bring the waits under 5 s at 60,000 a second?
+The smallest cluster for that is the one of [the first table](where-the-time-goes.md): sixteen nodes, three mirrors and eight client machines.
