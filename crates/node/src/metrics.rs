@@ -68,6 +68,7 @@ fn figures(text: &mut Exposition, report: &Report) {
         ("log_bytes_total", "Bytes appended to the log", cache.log_bytes),
         ("log_flushes_total", "Appends to the log", cache.log_flushes),
         ("ticks_total", "Round trips to the clock", transactions.ticks),
+        ("second_ticks_total", "Those that replaced one out of order", transactions.second_ticks),
         ("questions_total", "Questions to other nodes about transactions", transactions.questions),
         ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
         ("long_lock_waits", "Those that have now lasted 3 s", report.long_waits as u64),

@@ -27,6 +27,7 @@ mod restarts;
 mod roster;
 pub mod seats;
 mod server;
+mod spacing;
 mod status;
 pub mod ticks;
 mod time;
@@ -47,6 +48,7 @@ pub use server::{
     BlockServer, BlockServerConfig, BlockServerFigures, NotAdmitted, Part, Seed, Seeding, Seeds,
     Server, ServerConfig, ServerError,
 };
+pub use spacing::Spacing;
 pub use status::{
     BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, NEARLY_FULL, Room, Spread,
 };

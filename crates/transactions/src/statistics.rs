@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct Statistics<Count = u64> {
     /// Round trips to the clock. Each serves a batch of commits and snapshots.
     pub ticks: Count,
+    /// Those that were taken because an earlier one had been overtaken. Other nodes are not told.
+    #[serde(skip)]
+    pub second_ticks: u64,
     /// Questions sent to other nodes, about transactions, waits, table locks and sequences.
     pub questions: Count,
     /// Waits for a row, table or advisory lock. One lock may take several.
@@ -45,6 +48,7 @@ impl crate::Database {
         let (counters, read) = (&self.0.counters, |it: &Counter| it.0.load(Ordering::Relaxed));
         Statistics {
             ticks: read(&counters.ticks),
+            second_ticks: self.0.pipeline.second_ticks(),
             questions: read(&counters.questions),
             lock_waits: read(&counters.lock_waits),
             deadlocks: read(&counters.deadlocks),

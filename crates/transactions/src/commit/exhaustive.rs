@@ -9,21 +9,29 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash, Hasher};
+use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{HashSet, LifeId, Timestamp};
+use baton_storage::Spacing;
 use baton_storage::ticks::{self, Tally};
 
 use self::Op::*;
 use super::debts::{Debts, Event};
-use super::queue::{Dependency, Phase, Queue, Round, Step, TICK_SPACING, Ticket, Want};
+use super::queue::{Company, Dependency, Phase, Queue, Round, Step, Ticket, Want};
 
 impl Hash for Phase {
     fn hash<H: Hasher>(&self, state: &mut H) {
         std::mem::discriminant(self).hash(state);
-        if let Self::Canvassing(ticks) = self {
+        if let Self::Ticked(ticks) = self {
             ticks.highest().hash(state);
         }
+    }
+}
+
+impl Company for Vec<usize> {
+    fn absorb(&mut self, later: Self) {
+        self.extend(later);
     }
 }
 
@@ -76,6 +84,7 @@ struct Committer {
     at: Option<Timestamp>,
     /// A bit for each member that has answered a question which was sent after it was queued.
     heard: u8,
+    is_certified: bool,
     is_recorded: bool,
     is_called_aborted: bool,
 }
@@ -96,6 +105,10 @@ struct Setting {
     /// The other members of a view that may come.
     next_view: Option<&'static [u32]>,
     may_end: bool,
+    /// No member answers, so only the commits may wait for ever.
+    is_cut_off: bool,
+    /// How often the time may pass by which batches are spaced.
+    pauses: u8,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -106,12 +119,16 @@ struct World {
     now: Instant,
     /// What the queue's driver waits until, unless it has been woken.
     asleep: Option<Option<Instant>>,
-    has_paused: bool,
     has_ended: bool,
     clients: Vec<Client>,
     /// In the order of their queueing.
     commits: Vec<Committer>,
+    served: usize,
     durable: usize,
+    /// The highest that has been handed out.
+    snapshot: Option<Timestamp>,
+    /// The ticks that storage has read before one that was sent earlier.
+    overtakings: u64,
     peers: Vec<u32>,
     /// Each with its member, and how many commits had been queued when it was sent.
     questions: Vec<(u32, Ticket, usize)>,
@@ -237,8 +254,9 @@ impl World {
             }
             (_, Commit) => {
                 let at = client.certified.take();
-                self.commits.push(Committer { client: index, at, ..Committer::default() });
-                self.join(index, Want::Commit { is_timed: at.is_some() });
+                let (client, is_certified) = (index, at.is_some());
+                self.commits.push(Committer { client, at, is_certified, ..Committer::default() });
+                self.join(index, Want::Commit { is_timed: is_certified });
                 Ok(())
             }
         }
@@ -263,6 +281,7 @@ impl World {
                 return self.drive();
             }
             Step::Serve(waiters, ticks) => return self.serve(&waiters, ticks),
+            Step::Record(last) => return self.record(last),
             Step::Wait(until) => self.asleep = Some(until),
         }
         Ok(())
@@ -277,27 +296,17 @@ impl World {
             let at = ticks.next().ok_or("each waiter gets a timestamp")?;
             require(at > client.asked_after, "rule 20: a tick follows its request").map(|()| at)
         };
-        let first = self.commits.iter().take_while(|commit| commit.is_recorded).count();
-        let batch = first..first + committers.len();
-        for place in batch.clone() {
-            let Committer { client, at, heard, .. } = self.commits[place];
-            let answers = self.peers.iter().filter(|&peer| heard & 1 << peer != 0).count();
-            require(2 * (answers + 1) > self.peers.len(), "rule 4: half have answered")?;
+        let batch = self.served..self.served + committers.len();
+        self.served = batch.end;
+        for place in batch {
+            let Committer { client, at, .. } = self.commits[place];
             if at.is_none() {
                 let at = Some(fresh(&self.clients[client])?);
                 let is_in_order = self.commits[..place].iter().all(|earlier| earlier.at < at);
                 require(is_in_order, "timestamps rise in the order of the queue")?;
+                require(at > self.snapshot, "rule 20: no commit gets in below a snapshot")?;
                 self.commits[place].at = at;
             }
-        }
-        if let Some(lowest) = self.commits[batch.clone()].iter().filter_map(|it| it.at).min() {
-            if !self.queue.record(lowest) {
-                *self = Self { has_ended: true, asleep: Some(None), ..Self::default() };
-                return Ok(());
-            }
-            self.commits[batch.clone()].iter_mut().for_each(|commit| commit.is_recorded = true);
-            let call = self.call();
-            self.appends.push_back((call, batch.end));
         }
         for index in certifiers {
             self.clients[index].certified = Some(fresh(&self.clients[index])?);
@@ -311,18 +320,39 @@ impl World {
             shared = Some(at);
             self.finish(index)?;
         }
+        self.snapshot = self.snapshot.max(shared);
+        Ok(())
+    }
+
+    fn record(&mut self, last: Ticket) -> Verdict {
+        let batch = self.commits.iter().take_while(|it| it.is_recorded).count()..last.0 as usize;
+        require(batch.end <= self.served, "a commit is served before it is recorded")?;
+        for commit in &self.commits[batch.clone()] {
+            let answers = self.peers.iter().filter(|&peer| commit.heard & 1 << peer != 0).count();
+            require(2 * (answers + 1) > self.peers.len(), "rule 4: half have answered")?;
+        }
+        let lowest = self.commits[batch.clone()].iter().filter_map(|it| it.at).min();
+        if !self.queue.record(last, lowest.ok_or("a record has a commit")?) {
+            *self = Self { has_ended: true, asleep: Some(None), ..Self::default() };
+            return Ok(());
+        }
+        self.commits[batch.clone()].iter_mut().for_each(|commit| commit.is_recorded = true);
+        let call = self.call();
+        self.appends.push_back((call, batch.end));
         Ok(())
     }
 
     fn advance_tick(&mut self, index: usize) -> Verdict {
         let Tick { call, round, count, reading } = self.ticks[index];
         let Some(reading) = reading else {
+            let is_early = self.ticks[..index].iter().any(|it| it.reading.is_none());
+            self.overtakings += u64::from(is_early);
             self.ticks[index].reading = Some(self.clock);
             self.clock += u64::from(count);
             return Ok(());
         };
         self.ticks.remove(index);
-        self.queue.ticked(round, ticks_from(reading, count));
+        self.queue.ticked(round, ticks_from(reading, count), Duration::ZERO);
         (self.answered, self.asleep) = (self.answered.max(call + 1), None);
         Ok(())
     }
@@ -361,9 +391,12 @@ impl World {
     fn check(&mut self) -> Verdict {
         let is_undead = |commit: &Committer| commit.is_recorded && commit.is_called_aborted;
         require(!self.commits.iter().any(is_undead), "rule 5: what is called aborted is")?;
+        let is_thrifty = self.queue.second_ticks <= self.overtakings;
+        require(is_thrifty, "an overtaking costs at most one more tick")?;
         let floor = self.queue.floor();
         self.horizon = self.horizon.max(floor);
-        let mut flushing = self.commits[self.durable..].iter().filter(|it| it.is_recorded);
+        let served = self.commits[self.durable..self.served].iter();
+        let mut flushing = served.filter(|it| it.is_recorded || !it.is_certified);
         require(flushing.all(|it| it.at > Some(floor)), "the horizon passes no flush")
     }
 
@@ -381,7 +414,8 @@ impl World {
         }
         for (index, &(to, ticket, _)) in self.questions.iter().enumerate() {
             let is_first = self.questions[..index].iter().all(|earlier| earlier.0 != to);
-            if is_first && (self.setting.silent != Some(to) || ticket == Ticket(1)) {
+            let is_silent = self.setting.silent == Some(to) && ticket > Ticket(1);
+            if is_first && !is_silent && !self.setting.is_cut_off {
                 add(&|world| world.answer(index))?;
             }
         }
@@ -396,13 +430,16 @@ impl World {
             })?,
             Some(None) => {}
         }
-        let is_done = self.has_ended || self.clients.iter().all(|it| it.script.is_empty());
+        let is_held = |it: &Client| self.setting.is_cut_off && it.script[0] == Commit;
+        let is_done =
+            self.has_ended || self.clients.iter().all(|it| it.script.is_empty() || is_held(it));
         require(!found.borrow().is_empty() || is_done, "nobody waits for ever")?;
 
         // The rest need not happen.
-        if !self.has_paused && !self.ticks.is_empty() {
+        if self.setting.pauses > 0 && !self.ticks.is_empty() {
             add(&|world| {
-                (world.now, world.has_paused) = (world.now + TICK_SPACING, true);
+                world.now += Spacing::LEAST;
+                world.setting.pauses -= 1;
                 Ok(())
             })?;
         }
@@ -440,7 +477,14 @@ fn explore(case: &Case, bug: Option<&str>) -> Result<usize, &'static str> {
 
 type Case = (Setting, &'static [&'static [Op]]);
 
-const ALONE: Setting = Setting { peers: 0, silent: None, next_view: None, may_end: false };
+const ALONE: Setting = Setting {
+    peers: 0,
+    silent: None,
+    next_view: None,
+    may_end: false,
+    is_cut_off: false,
+    pauses: 1,
+};
 const OF_THREE: Setting = Setting { peers: 2, ..ALONE };
 const TWICE: &[Op] = &[Commit, Commit];
 
@@ -458,11 +502,17 @@ const SILENCE: Case = (Setting { peers: 4, silent: Some(1), ..ALONE }, &[TWICE])
 const DEATH: Case = (Setting { next_view: Some(&[2, 3]), ..OF_THREE }, &[&[Commit], &[Commit]]);
 const GROWTH: Case = (Setting { next_view: Some(&[1, 2, 3, 4]), ..OF_THREE }, &[TWICE]);
 const ENDING: Case = (Setting { may_end: true, ..OF_THREE }, &[&[Commit], &[Commit]]);
+const OVERTAKING: Case =
+    (Setting { pauses: 3, ..ALONE }, &[&[Commit], &[Snapshot], &[Commit], &[Certify]]);
+const CUT_OFF: Case = (
+    Setting { is_cut_off: true, ..OF_THREE },
+    &[&[Commit], &[Snapshot, Snapshot], &[Arrive, Wait, Reply]],
+);
 
 #[test]
 fn every_interleaving_keeps_the_rules() {
     let cases = [READERS, TAGS, EXCHANGES, WAITS, ORDER, QUORUM, SILENCE, DEATH, GROWTH, ENDING];
-    for case in &cases {
+    for case in cases.iter().chain(&[OVERTAKING, CUT_OFF]) {
         let states = explore(case, None).unwrap();
         println!("{states} states");
         assert!(states > 100);
@@ -486,6 +536,8 @@ fn each_planted_bug_breaks_its_rule() {
         ("rule-18-stamp-counts-as-durable", READERS, "rule 18"),
         ("rule-18-postponed-commit-forgotten", TAGS, "rule 18"),
         ("rule-18-horizon-passes-a-flush", ORDER, "the horizon"),
+        ("second-tick-is-for-one-batch", OVERTAKING, "an overtaking"),
+        ("readers-wait-for-the-quorum", CUT_OFF, "nobody waits"),
     ] {
         let verdict = explore(&case, Some(bug));
         assert!(verdict.is_err_and(|broken| broken.starts_with(property)), "{bug}: {verdict:?}");

@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::commit::outcomes::{Recorder, Verdict};
+use crate::commit::queue::{Company, Queue, Round, Step, Want};
 pub use crate::commit::queue::{Dependency, Ticket};
-use crate::commit::queue::{Queue, Round, Step, Want};
 use crate::commit::writers::{Phase, Writer, Writers};
 use crate::database::NodeState;
 use crate::peers::{Message, Question};
@@ -40,6 +40,7 @@ pub struct Snapshot(pub Timestamp);
 
 struct Commit {
     writer: Arc<Writer>,
+    ticket: Ticket,
     /// Known from the start if the transaction was certified.
     at: Option<Timestamp>,
     writes: Writes,
@@ -53,6 +54,14 @@ pub struct Waiters {
     /// Each gets a timestamp of its own, as does the transaction if it is being certified.
     certifications: Vec<(Arc<Writer>, oneshot::Sender<Timestamp>)>,
     snapshots: Vec<oneshot::Sender<Arc<Snapshot>>>,
+}
+
+impl Company for Waiters {
+    fn absorb(&mut self, later: Self) {
+        self.commits.extend(later.commits);
+        self.certifications.extend(later.certifications);
+        self.snapshots.extend(later.snapshots);
+    }
 }
 
 #[derive(Default)]
@@ -178,6 +187,10 @@ impl Pipeline {
         Cause::Tick.during(at).await.map_err(|_| Error::Evicted)
     }
 
+    pub fn second_ticks(&self) -> u64 {
+        self.state.lock().queue.second_ticks
+    }
+
     /// Any later round will be sent after this moment.
     pub fn started(&self) -> Round {
         Round(self.started.load(SeqCst))
@@ -251,7 +264,7 @@ impl Pipeline {
                 Ok(at)
             })?;
             let waiters = queue.join(Want::Commit { is_timed: at.is_some() });
-            waiters.commits.push(Commit { writer, at, writes, done });
+            waiters.commits.push(Commit { writer, ticket, at, writes, done });
             Ok::<_, Error>(ticket)
         })?;
         if let Ok(Ok(unstamped)) = self.life.until_ended(Cause::Commit.during(durable)).await {
@@ -266,23 +279,28 @@ impl Pipeline {
     /// Does what the queue says, until the life ends.
     pub async fn run(&self, node: &NodeState) -> Result<()> {
         let (mut recorder, mut ticking) = (Recorder::new(node), FuturesUnordered::new());
+        // The commits that have been served, and not yet recorded.
+        let mut served = Vec::new();
         loop {
-            match self.advance(|queue| queue.step(baton_host::now())) {
+            let now = baton_host::now();
+            match self.advance(|queue| queue.step(now)) {
                 Step::Tick(round, count) => {
                     node.counters.ticks.add_one();
-                    ticking.push(self.life.storage().tick(count).map(move |it| (round, it)));
+                    ticking.push(self.life.storage().tick(count).map(move |it| (round, it, now)));
                 }
                 Step::Ask(to, ticket) => {
                     node.tell(to, &Message::Question(ticket.0, Question::HasView))
                 }
-                Step::Serve(waiters, ticks) => {
-                    self.serve(node, waiters, ticks, &mut recorder).await?
+                Step::Serve(waiters, ticks) => served.extend(self.serve(waiters, ticks)),
+                Step::Record(last) => {
+                    let later = served.split_off(served.partition_point(|it| it.ticket <= last));
+                    self.record(node, std::mem::replace(&mut served, later), &mut recorder).await?
                 }
                 Step::Wait(until) => futures::select_biased! {
-                    (round, ticks) = ticking.select_next_some() => {
+                    (round, ticks, sent) = ticking.select_next_some() => {
                         let ticks = ticks.map_err(|_| Error::Evicted)?;
                         ticks.highest().inspect(|&highest| self.cache.hear_of(highest));
-                        self.state.lock().queue.ticked(round, ticks);
+                        self.advance(|queue| queue.ticked(round, ticks, sent.elapsed()));
                     }
                     () = self.work.notified().fuse() => {}
                     () = until.map_or(Fuse::terminated(), |at| baton_host::sleep_until(at).fuse()) => {}
@@ -291,27 +309,16 @@ impl Pipeline {
         }
     }
 
-    async fn serve(
-        &self,
-        node: &NodeState,
-        Waiters { mut commits, certifications, snapshots }: Waiters,
-        mut ticks: Ticks,
-        recorder: &mut Recorder<'_>,
-    ) -> Result<()> {
+    /// Hands out a batch's timestamps, and returns its commits.
+    fn serve(&self, waiters: Waiters, mut ticks: Ticks) -> Vec<Commit> {
+        let Waiters { mut commits, certifications, snapshots } = waiters;
         let mut next = || ticks.next().expect("a timestamp for each");
-        let timed = |it: &mut Commit| (it.writer.xid, *it.at.get_or_insert_with(&mut next));
-        let records = Vec::from_iter(commits.iter_mut().map(timed));
-        let mut end = None;
-        if let Some(lowest) = records.iter().map(|&(_, at)| at).min() {
-            if !self.state.lock().queue.record(lowest) {
-                return Err(Error::Evicted);
-            }
-            end = Some(recorder.record(&records).await?);
-            for (commit, &(_, at)) in commits.iter().zip(&records) {
-                commit.writer.enter(Phase::Logged(at));
+        for commit in commits.iter_mut().filter(|commit| commit.at.is_none()) {
+            commit.at = Some(next());
+            if !planted!("rule-20-snapshot-before-a-commits-timestamp") {
+                commit.writer.enter(Phase::Queued(commit.ticket, commit.at));
             }
         }
-
         let timed = certifications.into_iter().map(|(writer, sender)| {
             let at = next();
             writer.enter_if(|phase| phase == Phase::Certifying(None), Phase::Certifying(Some(at)));
@@ -322,8 +329,25 @@ impl Pipeline {
             let snapshot = self.hold_horizon_at(next());
             snapshots.into_iter().for_each(|sender| drop(sender.send(snapshot.clone())));
         }
+        commits
+    }
 
-        let Some(end) = end else { return Ok(()) };
+    async fn record(
+        &self,
+        node: &NodeState,
+        mut commits: Vec<Commit>,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<()> {
+        let timed = |it: &Commit| (it.writer.xid, it.at.expect("it was served"));
+        let records = Vec::from_iter(commits.iter().map(timed));
+        let lowest = records.iter().map(|&(_, at)| at).min().expect("there are some");
+        if !self.state.lock().queue.record(commits[commits.len() - 1].ticket, lowest) {
+            return Err(Error::Evicted);
+        }
+        let end = recorder.record(&records).await?;
+        for (commit, &(_, at)) in commits.iter().zip(&records) {
+            commit.writer.enter(Phase::Logged(at));
+        }
         let may_be_wanted_soon = records.len() <= FEW_COMMITS && !self.life.is_alone();
         for (commit, &(_, at)) in commits.iter_mut().zip(&records) {
             if may_be_wanted_soon || commit.writes.lingers.iter().any(Linger::is_wanted) {

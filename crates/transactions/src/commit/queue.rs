@@ -1,6 +1,6 @@
 //! The order of one life's commits, snapshots and calls to storage, as a state machine without I/O.
 //!
-//! Whatever is waiting is taken as a *batch*, which goes through each [`Phase`], and then flushes.
+//! Whatever is waiting is taken as a *batch*, which goes through each [`Phase`], is recorded, and flushes.
 //! So the queue fixes both log order and timestamp order, and a transaction's row locks can pass to
 //! local waiters as soon as it is queued (rule 18). A hot row thus changes many times per flush.
 
@@ -9,14 +9,9 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::{LifeId, Timestamp};
-use baton_storage::Ticks;
+use baton_storage::{Spacing, Ticks};
 
 use crate::commit::quorum::Quorum;
-
-/// A batch does not wait for the tick before its own, if that has been out for this long. On one
-/// machine that is seldom, and over a network it saves most of half a round trip.
-pub const TICK_SPACING: Duration = Duration::from_micros(700);
-const BATCHES_UNDER_WAY: usize = 4;
 
 /// A place in this life's order of commits, counted from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,8 +53,10 @@ pub enum Step<W> {
     Tick(Round, u32),
     /// Ask this member, and give its answer to [`Quorum::hear`].
     Ask(LifeId, Ticket),
-    /// Call [`Queue::record`] if it has commits, append those, and only then hand out the other timestamps.
+    /// Give the commits their timestamps and keep them, and only then hand out the other timestamps.
     Serve(W, Ticks),
+    /// Call [`Queue::record`], and append the commits that have been kept, up to this one.
+    Record(Ticket),
     /// Until something happens, or this time.
     Wait(Option<Instant>),
 }
@@ -69,12 +66,16 @@ pub enum Phase {
     /// It waits for storage, beside other batches. Its questions are out too.
     #[default]
     Ticking,
-    /// It waits for its [`Quorum`], and for the batches before it.
-    Canvassing(Ticks),
-    /// Its first timestamps were not above the last batch's. No batch is taken meanwhile.
-    TickingAgain,
-    /// Its records are being appended, and its timestamps handed out.
-    Recording,
+    /// It waits for the ticks of the batches before it.
+    Ticked(Ticks),
+    /// It has been served, and only its commits are left. They wait for their [`Quorum`].
+    Canvassing,
+}
+
+/// A batch's waiters, which mean nothing here.
+pub trait Company: Default {
+    /// Takes in those of the next batch.
+    fn absorb(&mut self, later: Self);
 }
 
 #[derive(Default)]
@@ -82,6 +83,7 @@ pub enum Phase {
 struct Batch<W> {
     phase: Phase,
     waiters: W,
+    /// The timestamps that it needs, apart from the readers'.
     timestamps: u32,
     has_readers: bool,
     /// Each is zero if it has no commit, or no tick.
@@ -92,12 +94,27 @@ struct Batch<W> {
     floor: Timestamp,
 }
 
-/// `W` holds a batch's waiters, and means nothing here.
+impl<W: Company> Batch<W> {
+    fn ticks(&self) -> u32 {
+        self.timestamps + u32::from(self.has_readers)
+    }
+
+    fn absorb(&mut self, later: Self) {
+        self.waiters.absorb(later.waiters);
+        self.timestamps += later.timestamps;
+        self.has_readers |= later.has_readers;
+        self.last = self.last.max(later.last);
+    }
+}
+
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, Hash))]
 pub struct Queue<W> {
     gathering: Batch<W>,
     under_way: VecDeque<Batch<W>>,
+    /// How many of those have been served.
+    served: usize,
+    spacing: Spacing,
     /// The lowest commit timestamp and the last commit of each batch that is flushing.
     flushing: VecDeque<(Timestamp, Ticket)>,
     pub quorum: Quorum,
@@ -105,6 +122,8 @@ pub struct Queue<W> {
     pub durable: Ticket,
     pub started: Round,
     pub answered: Round,
+    /// The ticks that were taken because an earlier one was too low.
+    pub second_ticks: u64,
     /// The highest timestamp known to have been issued, to any life.
     pub latest: Timestamp,
     /// The highest that a batch has been served with.
@@ -113,81 +132,125 @@ pub struct Queue<W> {
     is_closed: bool,
 }
 
-impl<W: Default> Queue<W> {
+impl<W: Company> Queue<W> {
     /// Returns where the waiter goes. Its tick and its questions are sent after this call (rules 4 and 20).
     pub fn join(&mut self, want: Want) -> &mut W {
         let batch = &mut self.gathering;
-        batch.timestamps += u32::from(match want {
+        match want {
             Want::Commit { is_timed } => {
                 self.issued.0 += 1;
                 batch.last = self.issued;
-                !is_timed
+                batch.timestamps += u32::from(!is_timed);
             }
-            Want::Timestamp => true,
-            Want::Tick => !std::mem::replace(&mut batch.has_readers, true),
-        });
+            Want::Timestamp => batch.timestamps += 1,
+            Want::Tick => batch.has_readers = true,
+        }
         &mut batch.waiters
     }
 
-    /// Call it after each event until it says to wait, but not while the last step is being served.
+    /// Call it after each event until it says to wait, but not while the last step is being carried out.
     pub fn step(&mut self, now: Instant) -> Step<W> {
-        self.under_way.pop_front_if(|batch| matches!(batch.phase, Phase::Recording));
-        let tick = self.take(now);
+        // Only now is its snapshot held, and its floor of no more use.
+        if self.served > 0 && self.under_way[self.served - 1].last == Ticket(0) {
+            self.served -= 1;
+            self.under_way.remove(self.served);
+        }
+        // A second tick goes ahead of a new batch's first, which it would otherwise overtake.
+        if let Some(step) = self.serve(now) {
+            return step;
+        }
+        let next_batch = match self.take(now) {
+            Ok(step) => return step,
+            Err(due) => due,
+        };
         let batches = self.under_way.iter().map(|batch| (batch.last, batch.taken));
-        match tick.map_or_else(|| self.quorum.ask(batches, now), Ok) {
-            Ok(step) => step,
-            Err(deadline) => self.serve().unwrap_or(Step::Wait(deadline)),
+        let next_question = match self.quorum.ask(batches, now) {
+            Ok(step) => return step,
+            Err(due) => due,
+        };
+        let served = self.under_way.range(..self.served).map(|batch| batch.last);
+        match served.take_while(|&last| self.quorum.has_heard(last)).last() {
+            Some(last) => Step::Record(last),
+            None => Step::Wait(next_batch.into_iter().chain(next_question).min()),
         }
     }
 
-    fn take(&mut self, now: Instant) -> Option<Step<W>> {
-        let has_room = self.under_way.back().is_none_or(|newest| {
-            !matches!(self.under_way[0].phase, Phase::TickingAgain)
-                && self.under_way.len() < BATCHES_UNDER_WAY
-                && now >= newest.taken + TICK_SPACING
-        });
-        let (ticks, last) = (self.gathering.timestamps, self.gathering.last);
-        (has_room && (ticks > 0 || last > Ticket(0))).then_some(())?;
-        self.started.0 += u64::from(ticks > 0);
-        let (phase, round) = match ticks {
-            0 => (Phase::Canvassing(Ticks::default()), Round(0)),
-            _ => (Phase::Ticking, self.started),
-        };
-        let batch = std::mem::take(&mut self.gathering);
-        self.under_way.push_back(Batch { phase, round, taken: now, floor: self.latest, ..batch });
-        (ticks > 0).then_some(Step::Tick(round, ticks))
+    /// The first step for a new batch, or else when there may be one.
+    fn take(&mut self, now: Instant) -> Result<Step<W>, Option<Instant>> {
+        (self.gathering.ticks() > 0 || self.gathering.last > Ticket(0))
+            .then_some(())
+            .ok_or(None)?;
+        self.spacing.allows(self.under_way.len() - self.served, now)?;
+        let batch = Batch { taken: now, floor: self.latest, ..std::mem::take(&mut self.gathering) };
+        if batch.ticks() > 0 {
+            return Ok(self.tick(batch, now));
+        }
+        self.under_way.push_back(Batch { phase: Phase::Ticked(Ticks::default()), ..batch });
+        self.serve(now).ok_or(None)
     }
 
-    pub fn ticked(&mut self, round: Round, ticks: Ticks) {
+    fn tick(&mut self, batch: Batch<W>, now: Instant) -> Step<W> {
+        self.started.0 += 1;
+        self.spacing.sent(now);
+        let step = Step::Tick(self.started, batch.ticks());
+        self.under_way.push_back(Batch { phase: Phase::Ticking, round: self.started, ..batch });
+        step
+    }
+
+    /// Storage has answered this round, which took so long.
+    pub fn ticked(&mut self, round: Round, ticks: Ticks, took: Duration) {
         self.latest = self.latest.max(ticks.highest().expect("some were asked for"));
-        let batch = self.under_way.iter_mut().find(|batch| batch.round == round);
-        batch.expect("it waits for its tick").phase = Phase::Canvassing(ticks);
+        self.answered = self.answered.max(round);
+        self.spacing.answered(took);
+        // Its batch may have gone on to a second tick.
+        if let Some(batch) = self.under_way.iter_mut().find(|batch| batch.round == round) {
+            batch.phase = Phase::Ticked(ticks);
+        }
     }
 
-    fn serve(&mut self) -> Option<Step<W>> {
-        let batch = self.under_way.front_mut().filter(|it| self.quorum.has_heard(it.last))?;
-        let Phase::Canvassing(ticks) = batch.phase.clone() else { return None };
-        self.answered = self.answered.max(batch.round);
+    fn serve(&mut self, now: Instant) -> Option<Step<W>> {
+        let batch = self.under_way.get_mut(self.served)?;
+        let Phase::Ticked(ticks) = batch.phase.clone() else { return None };
+        if planted!("readers-wait-for-the-quorum") && !self.quorum.has_heard(batch.last) {
+            return None;
+        }
         // Mirrors order only ticks that don't overlap, and timestamps must rise in queue order.
         if ticks.clone().next().is_some_and(|lowest| Some(lowest) <= self.highest)
             && !planted!("mirrors-ticks-out-of-order")
         {
             rare!("tick-overtaken-by-an-earlier-one");
-            batch.phase = Phase::TickingAgain;
-            return Some(Step::Tick(batch.round, batch.timestamps));
+            return Some(self.tick_again(now));
         }
         debug_assert!(
             ticks.clone().all(|at| Some(at) > self.highest),
             "a tick is below an earlier batch's"
         );
-        (self.highest, batch.phase) = (self.highest.max(ticks.highest()), Phase::Recording);
+        (self.highest, batch.phase) = (self.highest.max(ticks.highest()), Phase::Canvassing);
+        self.served += 1;
         Some(Step::Serve(std::mem::take(&mut batch.waiters), ticks))
     }
 
-    /// Says whether the commits that are being served may be appended. `lowest` is their lowest timestamp.
-    pub fn record(&mut self, lowest: Timestamp) -> bool {
+    /// The second tick is likely to overtake each that is out. So all of their batches share it.
+    fn tick_again(&mut self, now: Instant) -> Step<W> {
+        self.second_ticks += 1;
+        let mut unserved = self.under_way.split_off(self.served);
+        let mut batch = unserved.pop_front().expect("one was overtaken");
+        if planted!("second-tick-is-for-one-batch") {
+            let step = self.tick(batch, now);
+            self.under_way.extend(unserved);
+            return step;
+        }
+        unserved.into_iter().for_each(|later| batch.absorb(later));
+        self.tick(batch, now)
+    }
+
+    /// Says whether the commits up to `last` may be appended. `lowest` is their lowest timestamp.
+    pub fn record(&mut self, last: Ticket, lowest: Timestamp) -> bool {
         let may = !self.is_closed || planted!("rule-5-commit-is-recorded-after-its-abort");
-        self.flushing.extend(may.then_some((lowest, self.under_way[0].last)));
+        self.flushing.extend(may.then_some((lowest, last)));
+        let batches = self.under_way.range(..self.served).take_while(|it| it.last <= last).count();
+        self.under_way.drain(..batches);
+        self.served -= batches;
         may
     }
 
