@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use baton_pgwire::Tls;
 use tokio::sync::Notify;
 
@@ -38,31 +38,33 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// Gives `load` the files' contents now, whenever they have changed, and at each SIGHUP.
+/// It runs on no worker, since a long revocation list takes seconds.
 pub fn follow<const N: usize>(
     what: &'static str,
     files: [PathBuf; N],
-    load: impl Fn(&[Vec<u8>]) -> Result<()> + 'static,
+    load: impl Fn(&[Vec<u8>]) -> Result<()> + Send + Sync + 'static,
 ) {
-    let (hangup, files) = (Arc::new(Notify::new()), Arc::new(files));
+    type Contents = Result<Vec<Vec<u8>>, String>;
+    let hangup = Arc::new(Notify::new());
     let caller = hangup.clone();
     machine::on_hangup(move || caller.notify_one());
-    let look = move || {
-        let files = files.clone();
+    let look = Arc::new(move |before: Option<Contents>, is_asked: bool| {
         let one = |file: &PathBuf| read(file).map_err(|error| format!("{error:#}"));
-        baton_host::blocking(move || files.iter().map(one).collect::<Result<Vec<_>, _>>())
-    };
+        let now: Contents = files.iter().map(one).collect();
+        if is_asked || before.as_ref() != Some(&now) {
+            match now.as_deref().map_err(|error| anyhow!("{error}")).and_then(&load) {
+                Ok(()) if before.is_none() => {}
+                Ok(()) => tracing::info!("reloaded the {what}"),
+                Err(error) => tracing::error!("keeping the old {what}: {error:#}"),
+            }
+        }
+        now
+    });
     baton_host::spawn(async move {
         let (mut last, mut is_asked) = (None, false);
         loop {
-            let now = look().await;
-            let before = last.replace(now.clone());
-            if is_asked || before != last {
-                match now.map_err(anyhow::Error::msg).and_then(|contents| load(&contents)) {
-                    Ok(()) if before.is_none() => {}
-                    Ok(()) => tracing::info!("reloaded the {what}"),
-                    Err(error) => tracing::error!("keeping the old {what}: {error:#}"),
-                }
-            }
+            let look = look.clone();
+            last = Some(baton_host::blocking(move || look(last, is_asked)).await);
             is_asked = baton_host::timeout(LOOK_PERIOD, hangup.notified()).await.is_ok();
         }
     });
@@ -104,5 +106,31 @@ impl TlsOptions {
     fn certificate(&self) -> Option<Result<Tls>> {
         let files = self.tls_cert.as_ref().zip(self.tls_key.as_ref());
         files.map(|(chain, key)| Ok(Tls::from_pem(&read(chain)?, &read(key)?)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// A large revocation list takes seconds to load.
+    #[test]
+    fn a_worker_goes_on_while_a_file_is_loaded() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (tell, told) = mpsc::channel();
+        let worker = baton_host::run(1, async {
+            let (path, loaded) = (file.path().to_owned(), Arc::new(Notify::new()));
+            let signal = loaded.clone();
+            follow("file", [path], move |_| {
+                tell.send(std::thread::current().id())?;
+                signal.notify_one();
+                Ok(())
+            });
+            loaded.notified().await;
+            std::thread::current().id()
+        });
+        assert_ne!(told.recv().unwrap(), worker);
     }
 }

@@ -25,7 +25,6 @@ impl Section {
     }
 }
 
-/// There must be a certificate among them.
 pub(crate) fn sections(pem: &[u8]) -> Result<Vec<Section>, LineError> {
     let (text, mut sections) = (String::from_utf8_lossy(pem), Vec::new());
     // Files that were joined may each have a byte-order mark.
@@ -55,9 +54,6 @@ pub(crate) fn sections(pem: &[u8]) -> Result<Vec<Section>, LineError> {
         let der = BASE64_STANDARD.decode(body);
         let der = der.map_err(|error| fault(&format!("the {label} is not in base64: {error}")))?;
         sections.push(Section { line, kind, der });
-    }
-    if !sections.iter().any(|it| it.kind == Kind::Certificate) {
-        return Err(LineError::new(1, "there is no certificate in PEM"));
     }
     Ok(sections)
 }

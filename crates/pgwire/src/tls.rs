@@ -119,7 +119,7 @@ impl Tls {
 }
 
 impl ProxyCertificates {
-    /// Lists just the certificates in this text from now on.
+    /// Lists just the certificates in this text from now on, which may be none.
     pub fn set(&self, pem: &[u8]) -> Result<(), LineError> {
         let fault = "a proxy is listed by a certificate that is signed with RSA (PKCS #1) or ECDSA over SHA-2";
         let read = |der: &[u8]| {

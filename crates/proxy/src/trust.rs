@@ -63,7 +63,9 @@ impl Trust {
     /// Goes by the authorities of `renewed` for the connections that are made from now on.
     pub fn renew(&self, renewed: &Self) {
         let connector = renewed.connector.read().clone();
-        *self.connector.write() = connector;
+        // The old lists may be long, and are freed only after the lock.
+        let old = std::mem::replace(&mut *self.connector.write(), connector);
+        drop(old);
     }
 
     /// A copy that is never renewed.

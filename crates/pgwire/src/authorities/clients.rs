@@ -37,7 +37,10 @@ pub(crate) enum Shown {
 impl ClientAuthorities {
     /// Goes by the certificates and the revocation lists in this text from now on.
     pub fn set(&self, pem: &[u8]) -> Result<(), LineError> {
-        *self.0.write() = Some(authorities(pem)?.into());
+        let renewed = authorities(pem)?.into();
+        // The old lists may be long, and are freed only after the lock.
+        let old = self.0.write().replace(renewed);
+        drop(old);
         Ok(())
     }
 

@@ -6,13 +6,14 @@
 
 mod clients;
 mod revocations;
+mod uses;
 
 use std::cell::Cell;
 
 use tokio_rustls::rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
 use x509_parser::extensions::ParsedExtension;
-use x509_parser::prelude::{FromDer, X509Certificate, X509Version};
+use x509_parser::prelude::{FromDer, X509Certificate};
 
 pub use self::clients::ClientAuthorities;
 pub(crate) use self::clients::{AnyCaller, Shown};
@@ -59,7 +60,7 @@ pub(crate) enum Doubt {
     Use,
     #[error("a certificate in the chain has been revoked")]
     Revoked,
-    #[error("the revocation list for a certificate in the chain has expired")]
+    #[error("the revocation list for a certificate in the chain has expired, or is not valid yet")]
     StaleList,
 }
 
@@ -67,6 +68,9 @@ pub(crate) enum Doubt {
 pub fn authorities(pem: &[u8]) -> Result<Authorities, LineError> {
     let (certificates, lists): (Vec<_>, Vec<_>) =
         sections(pem)?.into_iter().partition(|it| it.kind == Kind::Certificate);
+    if certificates.is_empty() {
+        return Err(LineError::new(1, "there is no certificate in PEM"));
+    }
     let (mut roots, mut anchors, mut intermediates, mut all) = (vec![], vec![], vec![], vec![]);
     for section in &certificates {
         let malformed = || section.fault("this is not an X.509 certificate");
@@ -130,7 +134,7 @@ impl Authorities {
             let dates = certificate.validity();
             if !(dates.not_before.timestamp()..=dates.not_after.timestamp()).contains(&now) {
                 return Err(Doubt::Dates);
-            } else if at > 0 && may_sign(certificate, &chain[1..at], holder) != Some(true) {
+            } else if uses::is_fit(&chain, at, holder) != Some(true) {
                 return Err(Doubt::Use);
             }
             self.revocations.test(certificate, chain.get(at + 1).unwrap_or(certificate), now)?;
@@ -183,23 +187,4 @@ fn is_root(certificate: &X509Certificate<'_>) -> bool {
 
 fn is_self_issued(certificate: &X509Certificate<'_>) -> bool {
     certificate.subject().as_raw() == certificate.issuer().as_raw()
-}
-
-/// `below` are the authorities between it and the holder. `None` if an extension is malformed.
-fn may_sign(
-    authority: &X509Certificate<'_>,
-    below: &[X509Certificate<'_>],
-    holder: Holder,
-) -> Option<bool> {
-    let signs = authority.key_usage().ok()?.map(|it| it.value.key_cert_sign());
-    let depth = below.iter().filter(|it| !is_self_issued(it)).count() as u32;
-    let is_authority = match authority.basic_constraints().ok()?.map(|it| it.value) {
-        Some(it) => it.ca && it.path_len_constraint.is_none_or(|most| depth <= most),
-        None => authority.version() == X509Version::V1 || signs.is_some(),
-    };
-    let is_for_holder = authority.extended_key_usage().ok()?.is_none_or(|it| match holder {
-        Holder::Client => it.value.client_auth,
-        Holder::Server => it.value.server_auth,
-    });
-    Some(is_authority && signs != Some(false) && is_for_holder)
 }

@@ -1,12 +1,15 @@
-//! The revocation lists in a file of authorities. Each issuer's newest decides.
+//! The revocation lists in a file of authorities. Of each issuer's that are in force, the newest decides.
 
 use std::sync::OnceLock;
 
 use baton_model::HashSet;
+use x509_parser::asn1_rs::Tag;
 use x509_parser::extensions::{ParsedExtension, X509Extension};
 use x509_parser::num_bigint::BigUint;
 use x509_parser::oid_registry::OID_X509_EXT_DELTA_CRL_INDICATOR;
-use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate, X509Name};
+use x509_parser::prelude::{
+    AttributeTypeAndValue, CertificateRevocationList, FromDer, X509Certificate, X509Name,
+};
 
 use super::Doubt;
 use crate::LineError;
@@ -18,7 +21,7 @@ pub(super) struct Revocations(Vec<List>);
 #[derive(Debug)]
 struct List {
     der: Vec<u8>,
-    issuer: String,
+    issuer: Vec<(String, String)>,
     /// The issuer's key, once it has been seen. Only a caller's chain may have it.
     signer: OnceLock<Vec<u8>>,
     /// An issuer may divide its certificates among several series of lists.
@@ -29,9 +32,22 @@ struct List {
     serials: HashSet<BigUint>,
 }
 
-/// One name may be encoded in several ways.
-fn folded(name: &X509Name<'_>) -> String {
-    name.to_string().to_lowercase()
+/// One name may be encoded in several ways, and neither case nor runs of spaces count.
+fn folded(name: &X509Name<'_>) -> Vec<(String, String)> {
+    let fold = |part: &AttributeTypeAndValue<'_>| {
+        let bytes = part.as_slice();
+        let text = match part.attr_value().tag() {
+            Tag::BmpString => {
+                let units = bytes.as_chunks().0.iter().map(|it| u16::from_be_bytes(*it));
+                String::from_utf16_lossy(&units.collect::<Vec<_>>())
+            }
+            Tag::TeletexString => bytes.iter().copied().map(char::from).collect(),
+            _ => String::from_utf8_lossy(bytes).into_owned(),
+        };
+        let words = text.split_ascii_whitespace().collect::<Vec<_>>();
+        (part.attr_type().to_id_string(), words.join(" ").to_lowercase())
+    };
+    name.iter_attributes().map(fold).collect()
 }
 
 impl Revocations {
@@ -62,12 +78,17 @@ impl Revocations {
             self.0.iter().filter(|it| it.issuer == name).partition(|it| it.is_signed_by(issuer));
         // An authority that has replaced its key may sign all its lists with the new one.
         let lists = if own.is_empty() { namesakes } else { own };
+        let may_list = issuer.key_usage().is_ok_and(|it| it.is_none_or(|it| it.value.crl_sign()));
         for list in &lists {
-            if lists.iter().any(|it| it.series == list.series && it.age > list.age) {
+            let in_force = lists.iter().filter(|it| it.series == list.series && it.age.0 <= now);
+            let newest = in_force.map(|it| &it.age).max();
+            if newest.is_some_and(|it| *it > list.age) {
                 continue;
+            } else if !may_list {
+                return Err(Doubt::Use);
             } else if list.serials.contains(&certificate.serial) {
                 return Err(Doubt::Revoked);
-            } else if list.expiry.is_some_and(|it| it < now) {
+            } else if newest.is_none() || list.expiry.is_some_and(|it| it < now) {
                 return Err(Doubt::StaleList);
             }
         }

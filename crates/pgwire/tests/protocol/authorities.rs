@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use baton_pgwire::{ClientAuthorities, Config, ProxyCertificates, Tls};
-use rcgen::{BasicConstraints, CertificateParams, ExtendedKeyUsagePurpose, IsCa, KeyUsagePurpose};
+use rcgen::{
+    BasicConstraints, CertificateParams, CustomExtension, DnType, DnValue, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, KeyUsagePurpose, NameConstraints,
+};
 use tokio_rustls::TlsConnector;
 
 use crate::pki::{Party, encrypted, expired, signing};
@@ -82,6 +85,98 @@ fn a_list_that_has_run_out_stops_its_issuers_certificates() {
     let stale = root.list_until(1, 2021, &[]);
     assert!(!admits(&[&root.pem, &stale], &root.client(), &[]));
     assert!(admits(&[&root.pem, &stale, &root.list(2, &[])], &root.client(), &[]));
+}
+
+#[test]
+fn a_list_that_is_not_yet_in_force_replaces_none() {
+    let root = Party::authority("root", None);
+    let (lost, early) = (root.client(), root.list_between((3000, 1), 4000, &[]));
+    let file = [&*root.pem, &early, &root.list(1, &[&lost])];
+    assert!(admits(&file, &root.client(), &[]) && !admits(&file, &lost, &[]));
+    assert!(!admits(&[&root.pem, &early, &root.list_until(1, 2021, &[])], &root.client(), &[]));
+    assert!(!admits(&[&root.pem, &early], &root.client(), &[]));
+}
+
+#[test]
+fn a_list_counts_however_its_issuers_name_is_written() {
+    let root = Party::authority("my root", None);
+    let lost = root.client();
+    let wide = DnValue::BmpString("my root".try_into().unwrap());
+    for name in ["my  root".into(), " My\troot ".into(), wide] {
+        let spaced = root.posing(|it| it.distinguished_name.push(DnType::CommonName, name.clone()));
+        let file = [&*root.pem, &spaced.list(1, &[&lost])];
+        assert!(admits(&file, &root.client(), &[]) && !admits(&file, &lost, &[]), "{name:?}");
+    }
+}
+
+#[test]
+fn a_list_whose_issuer_may_sign_none_vouches_for_nobody() {
+    let root = Party::new("root", None, |it| {
+        signing(it);
+        it.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    });
+    let list = root.posing(|it| it.key_usages.clear()).list(1, &[]);
+    assert!(admits(&[&root.pem], &root.client(), &[]));
+    assert!(!admits(&[&root.pem, &list], &root.client(), &[]));
+}
+
+#[test]
+fn a_certificate_serves_only_the_uses_that_it_names() {
+    let root = Party::authority("root", None);
+    let verdicts = |change: &dyn Fn(&mut CertificateParams)| {
+        let shown = Party::new("baton", Some(&root), change).showing(&[]);
+        (admits_client(&root.pem, shown.clone()), admits_server(&root.pem, &shown, "db"))
+    };
+    for (usage, wanted) in [
+        (KeyUsagePurpose::DigitalSignature, (true, true)),
+        (KeyUsagePurpose::KeyAgreement, (true, true)),
+        (KeyUsagePurpose::KeyEncipherment, (false, true)),
+        (KeyUsagePurpose::ContentCommitment, (false, false)),
+    ] {
+        assert_eq!(verdicts(&|it| it.key_usages = vec![usage]), wanted, "{usage:?}");
+    }
+    const NETSCAPE_TYPE: [u64; 7] = [2, 16, 840, 1, 113_730, 1, 1];
+    for (bits, wanted) in [([7, 0x80], (true, false)), ([6, 0x40], (false, true))] {
+        let kind = CustomExtension::from_oid_content(&NETSCAPE_TYPE, [[3, 2], bits].concat());
+        assert_eq!(verdicts(&|it| it.custom_extensions = vec![kind.clone()]), wanted, "{bits:?}");
+    }
+}
+
+#[test]
+fn a_root_that_insists_on_an_unknown_extension_vouches_for_nobody() {
+    for is_critical in [false, true] {
+        let mut unknown = CustomExtension::from_oid_content(&[1, 2, 3, 4], vec![5, 0]);
+        unknown.set_criticality(is_critical);
+        let root = Party::new("root", None, |it| {
+            signing(it);
+            it.custom_extensions = vec![unknown];
+        });
+        assert_eq!(admits(&[&root.pem], &root.client(), &[]), !is_critical);
+    }
+}
+
+#[test]
+fn an_authoritys_limits_on_mail_addresses_hold_for_a_subjects_too() {
+    let root = Party::new("root", None, |it| {
+        signing(it);
+        let trees = |all: &[&str]| {
+            all.iter().map(|it| GeneralSubtree::Rfc822Name((*it).into())).collect::<Vec<_>>()
+        };
+        it.name_constraints = Some(NameConstraints {
+            permitted_subtrees: trees(&["a.example", ".b.example"]),
+            excluded_subtrees: trees(&["gone@a.example"]),
+        });
+    });
+    let is_admitted = |address: &str| {
+        let kind = DnType::CustomDnType(vec![1, 2, 840, 113_549, 1, 9, 1]);
+        let address = DnValue::Ia5String(address.try_into().unwrap());
+        let own = Party::new("baton", Some(&root), |it| it.distinguished_name.push(kind, address));
+        admits(&[&root.pem], &own, &[])
+    };
+    assert!(["app@A.example", "app@x.b.example"].into_iter().all(is_admitted));
+    for address in ["gone@a.example", "app@x.a.example", "app@b.example", "a.example"] {
+        assert!(!is_admitted(address), "{address}");
+    }
 }
 
 #[test]
@@ -181,6 +276,7 @@ fn what_would_be_passed_over_is_refused_with_its_line() {
         (format!("{pem}{}", label("CERTIFICATE", "X509 CRL")), next, "not a revocation list"),
         (format!("{pem}{}", label("CERTIFICATE", "PKCS7")), next, "PKCS7"),
         (format!("\n{}", middle.pem), 2, "root"),
+        (list.clone(), 1, "no certificate"),
     ] {
         let error = ClientAuthorities::default().set(file.as_bytes()).expect_err(cause).to_string();
         assert!(error.starts_with(&format!("line {line}: ")) && error.contains(cause), "{error}");

@@ -52,13 +52,25 @@ impl Party {
         Self::new("baton", Some(self), |_| {})
     }
 
+    /// The same key, which signs as if its certificate said otherwise.
+    pub fn posing(&self, change: impl FnOnce(&mut CertificateParams)) -> Self {
+        let (mut params, key) = (self.params.clone(), self.key.serialize_pem());
+        change(&mut params);
+        Self { params, key: KeyPair::from_pem(&key).unwrap(), pem: self.pem.clone() }
+    }
+
     fn as_issuer(&self) -> Issuer<'_, &KeyPair> {
         Issuer::from_params(&self.params, &self.key)
     }
 
     /// A list that was issued on one day of a month long past, and holds `until` a year.
     pub fn list_until(&self, day: u8, until: i32, revoked: &[&Self]) -> String {
-        let this_update = date_time_ymd(2020, 1, day);
+        self.list_between((2020, day), until, revoked)
+    }
+
+    /// A list that holds from a day in a year's January.
+    pub fn list_between(&self, (year, day): (i32, u8), until: i32, revoked: &[&Self]) -> String {
+        let this_update = date_time_ymd(year, 1, day);
         let entry = |party: &&Self| RevokedCertParams {
             serial_number: party.params.serial_number.clone().unwrap(),
             revocation_time: this_update,

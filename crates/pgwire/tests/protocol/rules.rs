@@ -124,6 +124,15 @@ fn an_unlisted_proxys_word_on_tls_can_only_add_demands() {
     });
 }
 
+/// The replies to a proxy which says that a client has the certificate of `baton`.
+async fn vouch_as(own: &Party, address: std::net::SocketAddr) -> String {
+    let (key, client) = (PublicKey([0; 32]), Some(([10, 0, 0, 1], 1).into()));
+    let hello = Hello::LogIn { key, has_voucher: false, client, end_point: None };
+    let parameters = format!("user\0baton\0{OPTION}\0{hello}\0_pq_.baton_tls\0=baton\0\0");
+    let mut proxy = encrypted(address, Some(&own.showing(&[]))).await;
+    proxy.ask(&opening(3 << 16, parameters.as_bytes())).await
+}
+
 #[test]
 fn a_listed_proxy_vouches_for_no_certificate_once_its_own_has_expired() {
     let proxies = [Party::new("sound", None, |_| {}), Party::new("retired", None, expired)];
@@ -131,12 +140,24 @@ fn a_listed_proxy_vouches_for_no_certificate_once_its_own_has_expired() {
     config.proxies.set(format!("{}{}", proxies[0].pem, proxies[1].pem).as_bytes()).unwrap();
     config.rules.set("hostssl all all 10.0.0.1/32 cert").unwrap();
     with_server(config, async move |address| {
-        let (key, client) = (PublicKey([0; 32]), Some(([10, 0, 0, 1], 1).into()));
-        let hello = Hello::LogIn { key, has_voucher: false, client, end_point: None };
-        let parameters = format!("user\0baton\0{OPTION}\0{hello}\0_pq_.baton_tls\0=baton\0\0");
         for (own, ending) in proxies.iter().zip(["Z(I)", "E(28000) closed"]) {
-            let mut proxy = encrypted(address, Some(&own.showing(&[]))).await;
-            let replies = proxy.ask(&opening(3 << 16, parameters.as_bytes())).await;
+            let replies = vouch_as(own, address).await;
+            assert!(replies.ends_with(ending), "{replies}");
+        }
+    });
+}
+
+#[test]
+fn the_only_listed_proxy_can_be_struck_off() {
+    let own = Party::new("leaked", None, |_| {});
+    let config = Config { tls: Some(Tls::self_signed().unwrap()), ..Config::default() };
+    config.rules.set("hostssl all all 10.0.0.1/32 cert").unwrap();
+    let listed = config.proxies.clone();
+    with_server(config, async move |address| {
+        for (file, ending) in [(&*own.pem, "Z(I)"), ("# Its key has leaked.\n", "E(28000) closed")]
+        {
+            listed.set(file.as_bytes()).unwrap();
+            let replies = vouch_as(&own, address).await;
             assert!(replies.ends_with(ending), "{replies}");
         }
     });
