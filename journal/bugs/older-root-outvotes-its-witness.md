@@ -12,7 +12,7 @@
 
 A root that was put back and moved at once is stopped too. Its witness last served a root elsewhere, as a copy's server has. But a copy's server has changed roots since the two histories parted, and the witness has not. So from level 4 a folder keeps the save since which its root has stayed, and the root compares that with its record. A copy whose own server has never started can so be stopped by the original's, if that is given the copy's `--storage`.
 
-One wanted rollback still needs no operator: the server has seen a life that a lost run admitted. Half of all seats trusted that run, and half trust the present one, so some server was put back too.
+One wanted rollback still needs no operator: the server has seen a life that a lost run admitted. It must also [prove that another server was put back](servers-that-were-away-excuse-an-older-root.md).
 
 | Other design | Why not |
 | --- | --- |
@@ -24,4 +24,4 @@ One wanted rollback still needs no operator: the server has seen a life that a l
 
 **What no system can know:** Until the witness is back, the root and the other servers are byte for byte those of a database that has only restarted.
 
-**Cost:** More wanted rollbacks stop the root once, if a server has missed them: those that undo no admission, those after which the root has restarted again, and those that a server of 0.9.0 has missed, since it doesn't store the last life. Each admission costs every block server one save. A server remembers a run only after about 5 s, so a lost run that admitted a node and ended sooner can still pass for wanted.
+**Cost:** More wanted rollbacks stop the root once, if a server has missed them: those that undo no admission, those after which the root has restarted again, and those that a server of 0.9.0 has missed, since it doesn't store the last life. Each admission costs every block server one save.

@@ -60,18 +60,17 @@ pub struct CheckedIn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dispute {
     pub database: u64,
-    /// Its folder's past, and where that last served.
+    /// Its folder's past.
     pub history: History,
     pub progress: Progress,
-    pub served_at: Option<String>,
     /// Whether it last served a root at these addresses, and since which of its saves it has not changed roots.
     pub has_served_here: bool,
     pub with_its_root_since: Option<u64>,
     /// How far the root had recorded the folder.
     pub recorded: Progress,
-    /// What it has seen of the mirrors, and what it had when it last stored blocks.
+    /// What it has seen of the mirrors, and of the servers that share its slices.
     pub seen: Witnesses,
-    pub seen_by_blocks: Witnesses,
+    pub seen_of_others: Vec<Witness>,
     /// The last life that it knows to have been admitted.
     pub last_life: LifeId,
 }

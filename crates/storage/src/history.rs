@@ -59,6 +59,14 @@ impl Witness {
             self.progress = self.progress.furthest(other.progress);
         }
     }
+
+    /// Whether this, which is of the folder's present run, can't have come after an `earlier` sight of it.
+    pub fn rules_out(&self, earlier: &Self) -> bool {
+        let (start, earlier_start) = (self.run.began_at, earlier.run.began_at);
+        self.folder == earlier.folder
+            && self.run != earlier.run
+            && (start.control <= earlier_start.control || start.blocks < earlier.progress.blocks)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

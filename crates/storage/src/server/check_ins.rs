@@ -25,6 +25,7 @@ use super::health::Health;
 use super::service::Service;
 use crate::agreement::Decree;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
+use crate::history::Witness;
 use crate::map::{Map, ServerId};
 use crate::seats::Incarnation;
 use crate::status::LastCheckIn;
@@ -146,6 +147,13 @@ impl CheckIns {
         let seats = map.slices.iter().flat_map(|&team| map.teams[usize::from(team)].holders());
         let trusting = seats.clone().filter(|server| state.heard.contains_key(server)).count();
         2 * trusting >= seats.count() || planted!("root-admits-nodes-untrusted")
+    }
+
+    /// Whether the server that was seen trusts this run, on a folder that has since been put back.
+    pub fn has_gone_back_from(&self, seen: &Witness) -> bool {
+        let state = self.state.lock();
+        let mut present = state.heard.keys().filter_map(|server| state.records[server].reached);
+        present.any(|it| it.rules_out(seen))
     }
 
     pub fn last(&self) -> Vec<LastCheckIn> {

@@ -1,7 +1,7 @@
 //! A root that a block server knows to be an older copy, and the operator's word that it is to go on.
 //!
 //! 1. A mirror that lacks what a server has seen notes that in its folder, and stops.
-//! 2. It goes on if the folders of other servers were plainly put back with its own.
+//! 2. It goes on if the folder of another server is proved to have been put back with its own.
 //! 3. `--accept-older` lifts the stop. Until a server checks in again, what it has seen then stops nobody.
 //! 4. The mirrors then fence every member and skip some lives, as after any other override. So no
 //!    transaction ID is issued again, and the feed's slots are put in doubt.
@@ -93,13 +93,12 @@ impl Service {
             dispute.with_its_root_since.is_some_and(|it| it <= recorded.control);
         let is_ours = place.database == Some(dispute.database)
             && (dispute.has_served_here || has_kept_its_root)
-            && dispute.served_at.as_ref().is_none_or(|it| *it == map.server(id).address)
             && reached.is_none_or(|it| dispute.history.contains(&it, dispute.progress));
         let is_older = recorded.furthest(dispute.recorded) != recorded
             || dispute.seen[seat].is_some_and(|it| !self.holds_all_of(&it));
-        // Half of all seats trusted a lost run that admitted a node, and half trust this one.
+        // As after a stopped database's snapshot, what is lost has the start of a node.
         let were_others_put_back = dispute.last_life > self.check_ins.last_life
-            && dispute.seen_by_blocks[seat].is_some_and(|it| !self.history.has_run(&it))
+            && dispute.seen_of_others.iter().any(|it| self.check_ins.has_gone_back_from(it))
             && self.check_ins.is_trusted_in(map);
         // A rebuilt mirror lacks the note, but has the lives of rule 4. With block servers, only an
         // epoch skips any others.

@@ -3,9 +3,9 @@
 //! A mirror that lacks what a witness saw takes itself for an older copy, and stops. But the folder of
 //! another copy of the database is in this root's map too, and it too has seen what this root lacks. So a
 //! folder that disagrees with the root may accuse it only if it is the very one that the root has
-//! recorded, and last served a root at these very addresses. Any other only refuses to start. But if its root
-//! has kept its addresses since a save that this one has on record, it is this root that has moved, and a
-//! dispute stops it all the same.
+//! recorded, and last served a root at these very addresses. Any other only refuses to start. But its own
+//! address may have changed in the lost run. And if its root has kept its addresses since a save that this one
+//! has on record, it is this root that has moved. A dispute then stops it all the same.
 
 use std::time::Duration;
 
@@ -89,11 +89,9 @@ pub async fn or_dispute<T>(
         _ => return outcome,
     };
     // A folder that may be of another history has not shown the root its witnesses.
-    let (seen, seen_by_blocks) = match outcome {
-        Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot)) => {
-            (link.witnesses(), liaison.basis().witnesses)
-        }
-        _ => (record.basis.witnesses, record.basis.witnesses),
+    let seen = match outcome {
+        Err(ServerError::NotAdmitted(NotAdmitted::OlderRoot)) => link.witnesses(),
+        _ => record.basis.witnesses,
     };
     let mirrors = Vec::from_iter(
         (0..link.mirrors()).filter_map(|seat| link.addresses(seat).into_iter().next()),
@@ -107,9 +105,8 @@ pub async fn or_dispute<T>(
         with_its_root_since: record.with_its_root_since,
         recorded: liaison.ever_recorded().furthest(record.recorded()),
         seen,
-        seen_by_blocks,
+        seen_of_others: record.cursors.values().filter_map(|it| it.through).collect(),
         last_life: liaison.last_life().max(record.last_life),
-        served_at: record.served_at,
     };
     // One that is away is told when this server next starts.
     join_all(mirrors.iter().map(|address| link.dispute(address, dispute.clone()))).await;

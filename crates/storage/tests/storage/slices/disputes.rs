@@ -4,9 +4,9 @@ use baton_model::{Level, Lsn};
 use baton_simhost::{DiskImage, Machine};
 
 use super::rollbacks::{images, restart_root_on};
-use super::stage::{Holder, Stage, member, soon, within};
+use super::stage::{Holder, Stage, blocks, member, soon, within};
 use super::tell;
-use crate::rig::{Rig, Set, install, pause};
+use crate::rig::{Rig, Set, install, page, pause};
 
 /// Starts the root on its older folders, and returns its latest. All block servers are stopped.
 async fn lose_a_run(mirrors: usize) -> (Stage, Vec<DiskImage>) {
@@ -110,6 +110,76 @@ fn a_root_that_is_put_back_and_moved_at_once_is_stopped_too() {
             until_the_root_stops(&stage).await;
         });
     }
+}
+
+#[test]
+fn a_witness_that_has_moved_in_the_lost_run_stops_the_root() {
+    tell(&[], async || {
+        let mut stage = Stage::start(3, 3).await;
+        install(&stage.storage, |view| view.level = Level::THIRD).await;
+        stage.write(1..2).await;
+        pause(6000).await;
+        stage.holders[..2].iter().for_each(Holder::stop);
+        let older = images(&stage);
+        stage.holders[2].stop();
+        let moved = stage.outsider();
+        moved.restart_on(
+            std::mem::replace(&mut stage.holders[2], moved.clone()).machine.disk().image(),
+        );
+        stage.session.append(Lsn(0), "a commit".into()).await.unwrap();
+        pause(12_000).await;
+        moved.stop();
+        restart_root_on(&stage, older);
+        moved.restart();
+        until_the_root_stops(&stage).await;
+    });
+}
+
+/// Each half of the servers is enough for a root to admit nodes, and the two have none in common.
+#[test]
+fn servers_that_were_only_away_do_not_excuse_an_older_root() {
+    for (copies, servers) in [(3, 6), (1, 2)] {
+        tell(&[], move || async move {
+            let stage = Stage::start(copies, servers).await;
+            let (away, there) = stage.holders.split_at(servers / 2);
+            stage.write(1..2).await;
+            pause(6000).await;
+            away.iter().for_each(Holder::stop);
+            let older = images(&stage);
+            stage.roots[0].restart();
+            assert_admits(&stage).await.kill();
+            stage.session.append(Lsn(0), "a commit".into()).await.unwrap();
+            for id in blocks() {
+                within(100, stage.session.write_blocks(vec![page(id, 2)])).await;
+            }
+            pause(12_000).await;
+            there.iter().for_each(Holder::stop);
+            restart_root_on(&stage, older);
+            away.iter().for_each(Holder::restart);
+            assert_admits(&stage).await.kill();
+            there.iter().for_each(Holder::restart);
+            until_the_root_stops(&stage).await;
+        });
+    }
+}
+
+async fn rebuild_two_mirrors(stage: &Stage) {
+    for root in &stage.roots[1..] {
+        root.restart_on(DiskImage::default());
+        pause(10_000).await;
+    }
+}
+
+#[test]
+fn mirrors_that_are_rebuilt_do_not_excuse_it_either() {
+    tell(&[], async || {
+        let (stage, _) = lose_a_run(3).await;
+        stage.holders[..2].iter().for_each(Holder::restart);
+        assert_admits(&stage).await.kill();
+        rebuild_two_mirrors(&stage).await;
+        stage.holders[2].restart();
+        until_the_root_stops(&stage).await;
+    });
 }
 
 #[test]
