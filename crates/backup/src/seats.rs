@@ -29,7 +29,7 @@ impl Seat {
     }
 
     async fn is_closed(self, store: &Store) -> Result<bool> {
-        Ok(store.head(&self.object("closed")).await?.is_some())
+        Ok(store.get(&self.object("closed")).await?.is_some())
     }
 
     async fn first_open(store: &Store) -> Result<Self> {
