@@ -90,6 +90,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [Posting to cold leaves too](scattering.md)
 - [Additions](additions.md). *Its reservations, late locks and rule about conditions are superseded by reservable columns.*
 - [Folding additions in any order](folding.md)
+- [Hot rows under overload](hot-rows-under-overload.md)
 - [Reservable columns, and running a tail again](reservable.md)
 - [Lock groups](lock-groups.md)
 - [Foreign keys that write nothing](blankets.md)
@@ -220,9 +221,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [The feed catches up slowly on a hot row that gets both additions and updates](bugs/slips-bar-all-shortcuts.md)
 - [A dead owner's tenants ran on every node](bugs/dead-owners-tenants-run-everywhere.md)
 - [Trials left a backlog that passed for the pause](bugs/trials-leave-a-backlog.md)
-- [A post can wait 64 ms for its leaf](bugs/post-waits-for-a-kept-leaf.md)
 - [A node's stuck worker can delay another node's writer twice](bugs/stuck-worker-delays-a-writer-twice.md)
-- [A brief lock can delay a row's additions for over 2 s](bugs/locker-delays-a-line-of-additions.md)
 - [A cancel waits for a worker that is within a built-in function](bugs/cancel-waits-for-a-busy-worker.md)
 - [A lost block of Baton's own trees keeps every node from starting](bugs/lost-system-block-stops-every-node.md)
 - [Block servers that ran idle beside an older root stop the right one](bugs/idle-servers-stop-the-right-root.md)
@@ -241,7 +240,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A hand-back spends some of `transaction_timeout`](bugs/forwarding-spends-transaction-timeout.md)
 - [After a decline, an update missed a row that its transaction had just read](bugs/second-run-misses-a-row-it-saw.md)
 - [A pipeline's additions were made again after a later commit, yet it missed a new row](bugs/rerun-tail-follows-a-later-commit.md)
-- [A crowd that adds twice to one row waits for room that only it can make](bugs/second-additions-wait-for-room.md)
 - [A change of type is refused under a value that is read as two types](bugs/retype-refuses-a-value-of-two-types.md)
 - [A view's column is computed for rows that the query keeps from it](bugs/guarded-column-of-a-view-fails.md)
 - [A client never hears of HAProxy's lost reset](bugs/proxys-lost-reset-strands-its-clients.md)
@@ -259,9 +257,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A restarted node and the others move a spared node's buckets to and fro](bugs/joiner-and-members-fight-over-buckets.md)
 - [One short stall gets a sound node spared](bugs/one-stall-spares-a-sound-node.md)
 - [The feed falls behind a load of additions, and its lag doesn't show that](bugs/feed-of-additions-falls-behind.md)
-- [A brief table lock turns additions into a convoy](bugs/brief-ddl-makes-additions-a-convoy.md)
-- [Additions to a hot row stay slow after a surge](bugs/hot-account-stays-down-after-a-surge.md)
-- [One row takes only about 70 additions for each round trip](bugs/additions-to-one-row-have-a-cap.md)
 - [After one overtaken tick, every batch of a busy node ticks twice](bugs/second-ticks-never-end.md)
 - [A lost replica adds a round trip to most commits](bugs/lost-replica-slows-every-commit.md)
 - [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)

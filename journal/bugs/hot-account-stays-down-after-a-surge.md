@@ -1,4 +1,4 @@
-# Additions to a hot row stay slow after a surge
+# Additions to a hot row stayed slow after a surge
 
 **Found by:** a tester of the system's limits.
 
@@ -6,8 +6,10 @@
 
 **How it showed:** 400 clients made 2,400 payments a second, each with a fee to one account. After a surge of 3 s the cluster made only 1,800, so the backlog never shrank. With the fee as each payment's last statement, it recovered.
 
-**Cause:** Read, and borne out by that change of order. A pipeline fetches its leaves, and then waits for room in the full row (`Admission::Full` in `posts/holder.rs`). The leaves move away meanwhile. It fetches them again, one by one, while it holds one of the row's 250 places, which keeps the line long. Blocks sent rose from 2.5 to 4 a payment.
+**Cause:** A pipeline fetched its leaves, and then waited for room in the full row. The leaves moved away meanwhile. It fetched them again, one by one, while it held one of the row's 250 places, which kept the line long. Blocks sent rose from 2.5 to 4 a payment.
 
-**Fix:** Open, and not yet tried. A tail's additions commute, so the hot one could go last. Or the wait for room could come before the fetches.
+**Fix:** [The row no longer fills up](additions-to-one-row-have-a-cap.md), so nobody waits between its fetches and its writes, and a place that is held for long keeps nobody out. To make the hot addition last would have mended only a payment with one hot row, and changed the order of its errors.
 
-**Test:** None in CI. The case judges a speed, on a simulated network that needs root and quiet cores.
+**Cost:** None beyond that fix's. It needs level 4 too.
+
+**Test:** sessions `additions::surges::a_surge_of_payments_whose_fee_comes_first_gets_more_done_and_not_less`. With four times the clients it makes 13,360 payments a second, and 3,114 if no sheet is written.

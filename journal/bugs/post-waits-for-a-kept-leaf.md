@@ -1,4 +1,4 @@
-# Open: a post can wait 64 ms for its leaf
+# A post could wait 64 ms for its leaf
 
 **Found by:** Ferrowing's direct pipelines, flat out on three nodes with 64 connections.
 
@@ -8,6 +8,6 @@
 
 **Cause:** With probes, both such waits in 50 s were posted inserts, whose home waited over 55 ms to pin the leaf. A pipeline keeps its leaves for up to 64 ms against younger requests. A post asks with the age of its arrival, and not with its sender's, so wound-wait can't break a circle that has a post in it. That such a circle formed is inferred, and was not seen.
 
-**Fix:** Open. A post should carry its sender's age, which takes a new message. Letting every post of a pipeline that keeps leaves go first gave no such wait in 50 s. That is too few to tell, and its cost on many machines is unknown, so it was not kept.
+**Fix:** From level 4, a pipeline's post carries the pipeline's age, in a new message, and its home asks for the leaf with that. So it takes the leaf from any younger pipeline, as its sender would have.
 
-**Test:** None.
+**Test:** transactions `posts::a_pipelines_post_does_not_wait_for_a_leaf_that_a_younger_one_keeps`, which fails without it. The waits on real processes were too rare to count again.

@@ -1,4 +1,4 @@
-# A crowd that adds twice to one row waits for room that only it can make
+# A crowd that added twice to one row waited for room that only it could make
 
 **Found by:** tests of reservable columns.
 
@@ -15,7 +15,7 @@ A post carries its sender's `lock_timeout`, which now ends a wait for room at th
 
 The reserve takes 6% of the places from first additions. Joining additions across a savepoint would take none, but escrow would then have to count every sum that a rollback could leave.
 
-**What is left:** The oldest has room for about ten further additions, or fewer if they set columns. If it needs more while all others wait, one of them gets `40P01`. `a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints` shows that, and is expected to fail.
-A cure would keep a transaction's earlier additions in its memory, and only their sum in the cell. A rollback would then need room to put one back, and an earlier setting could no longer tell whether another's had overwritten it.
+That left the oldest room for only about ten further additions. If it needed more while all others waited, one of them got `40P01`. From level 4, [a full cell moves its additions to a sheet](additions-to-one-row-have-a-cap.md), so nobody waits.
+The reserve still serves below that level, on a full disk, and at about 20,000 open additions.
 
-**Tests:** sessions `additions::reservable::a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` and `a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving`.
+**Tests:** sessions `additions::reservable::a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints`, which failed until then. `a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` and `a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving` test the reserve and the timeout, at level 3.

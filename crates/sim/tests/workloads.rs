@@ -24,7 +24,9 @@ fn additions_keep_their_sums_and_bounds() {
 
 #[test]
 fn so_do_those_to_reservable_columns() {
-    all_pass(Stack::Sql, Workload::Reservable, 10);
+    let marks =
+        passes(&Sweep { workload: Workload::Reservable, ..Sweep::new(Stack::Sql, 0..10) }).marks;
+    assert!(marks.contains_key("addition: its sheet is read"));
 }
 
 #[test]

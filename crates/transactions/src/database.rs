@@ -25,6 +25,7 @@ use crate::notifications::Notifications;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
 use crate::row::addition::folding::Folders;
+use crate::row::addition::overflow::KnownSheets;
 use crate::row::history::History;
 use crate::scratch::Scratch;
 use crate::sequences::Sequences;
@@ -198,6 +199,7 @@ pub struct NodeState {
     pub scratch: Scratch,
     pub sequences: Sequences,
     pub sessions: Sessions,
+    pub sheets: KnownSheets,
     pub strong_locks: StrongLocks,
     pub sweeper: Sweeper,
     pub vacuum: Vacuum,
@@ -308,6 +310,7 @@ impl Database {
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
             sequences: Sequences::default(),
             sessions: Sessions::default(),
+            sheets: KnownSheets::default(),
             strong_locks: StrongLocks::default(),
             sweeper: Sweeper::new(&config),
             vacuum: Vacuum::default(),

@@ -250,7 +250,7 @@ impl Connection {
             let leaf = node.forest().try_write(*tree, *leaf, key)?;
             let unsettled = leaf.get(key).filter(|stored| Settled::of(stored).is_none());
             let Some(stored) = unsettled else { return Some(Vec::new()) };
-            let cell = Cell::parse(stored).ok().filter(|cell| cell.additions.is_empty())?;
+            let cell = Cell::parse_head(stored).ok().filter(|cell| !cell.has_additions())?;
             let lockers = cell.lockers.iter().filter(|it| it.mode != RowLock::KeyShare.into());
             let parties = cell.writers().chain(lockers.map(|it| it.xid));
             Some(parties.filter(|&xid| self.is_rival(xid)).collect())

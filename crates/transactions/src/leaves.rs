@@ -146,6 +146,10 @@ impl Leaves {
         self.gathering.is_some()
     }
 
+    pub fn seniority_of_pipeline(&self) -> Option<Seniority> {
+        self.is_dashing().then_some(self.seniority)
+    }
+
     /// Whether a change at this key may wait for another node to make it. A pipeline has gathered its
     /// leaves so as to hold its hot rows for microseconds. If it must fetch one after all, the pipelines behind
     /// it find that here, whereas each of them would wait for a post of its own. In a slow line they don't,

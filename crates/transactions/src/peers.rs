@@ -116,6 +116,8 @@ pub enum Message {
     /// From level 3, as is the next.
     Survey(Survey),
     Territories(Territories),
+    /// A pipeline's post. From level 4.
+    SeniorPost(u64, Post, baton_cache::Seniority),
 }
 
 /// The questions that await their answers.
@@ -236,14 +238,8 @@ impl NodeState {
                     node.tell(from, &Message::Answer(id, node.answer(from, question).await));
                 });
             }
-            Ok(Message::Post(id, post)) => {
-                let node = self.clone();
-                self.life.spawn(async move {
-                    let applied = node.take_post(post).await;
-                    let answer = applied.map(|it| it.into_answer());
-                    node.tell(from, &Message::Answer(id, answer));
-                });
-            }
+            Ok(Message::Post(id, post)) => self.receive_post(from, id, post, None),
+            Ok(Message::SeniorPost(id, post, age)) => self.receive_post(from, id, post, Some(age)),
             Ok(Message::LiftBlanket(id, tree)) => {
                 let node = self.clone();
                 self.life.spawn(async move {

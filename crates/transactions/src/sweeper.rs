@@ -283,7 +283,7 @@ impl NodeState {
                 && let Some((leaf, entries)) = scan.next().await?
             {
                 for index in entries {
-                    for xid in Cell::parse(leaf.value(index))?.parties() {
+                    for xid in Cell::parse_head(leaf.value(index))?.parties() {
                         known.look(self, None, xid);
                     }
                 }

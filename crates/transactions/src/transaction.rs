@@ -49,6 +49,8 @@ pub struct State {
     pub has_deleted: Cell<bool>,
     /// It has locked a row that was there before, and that others may want.
     pub has_locked: Cell<bool>,
+    /// See [`Transaction::guess`].
+    pub is_guessing: Cell<bool>,
     rank: Cell<Option<Timestamp>>,
     /// Whether it has added a version to any row, and not just locks.
     has_changed_rows: Cell<bool>,
@@ -62,7 +64,7 @@ pub struct State {
     pub moves: RefCell<Moves>,
     pub marks: RefCell<Marks>,
     /// See [`Transaction::undo_progress`].
-    undone: Cell<u64>,
+    pub undone: Cell<u64>,
     pub skipping: RefCell<Skipping>,
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
@@ -174,6 +176,7 @@ impl Transaction {
             moves: RefCell::default(),
             marks: RefCell::default(),
             undone: Cell::new(0),
+            is_guessing: Cell::new(false),
             skipping: RefCell::default(),
             writes: RefCell::default(),
             posts: RefCell::default(),
@@ -499,7 +502,7 @@ impl Transaction {
         step: Step,
     ) -> Result<bool> {
         let leaf = self.connection().interruptible(self.node().forest().read(tree, key)).await??;
-        let cell = cell::Cell::parse(leaf.get(key).unwrap_or_default())?;
+        let cell = cell::Cell::parse_head(leaf.get(key).unwrap_or_default())?;
         let is_own = |version: &&cell::Version<'_>| version.intent() == self.xid_if_assigned();
         Ok(cell.versions.iter().take_while(is_own).any(|version| version.step < step))
     }
@@ -509,7 +512,6 @@ impl Transaction {
         let undo = |cell: &mut cell::Cell<'_>| {
             let mut litter = Litter::default();
             cell.lockers.retain(|locker| locker.xid != xid || locker.step < step);
-            cell.additions.retain(|addition| addition.xid != xid || addition.step < step);
             while cell
                 .versions
                 .first()

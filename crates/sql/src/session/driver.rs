@@ -39,8 +39,7 @@ pub(super) async fn drive(
 ) -> Outcome<Result<()>> {
     let (env, mut at, mut tail_start) = (&runner.env, 0, None);
     while at < batch.statements.len() {
-        if batch.is_in_tail(at) && stepper.can_withhold_a_tail() && batch.begin_tail(env, at).await
-        {
+        if batch.is_in_tail(at) && stepper.can_withhold_a_tail() && batch.begin_tail(env, at) {
             tail_start = Some((at, env.transaction().savepoint(), stepper.point(batch)));
         }
         let Err(error) = stepper.step(batch, at).await? else {

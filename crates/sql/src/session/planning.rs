@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_host::planted;
 use baton_values::{Result, check_utf8};
 
 use super::Conversation;
@@ -9,8 +10,9 @@ use super::batch::Batch;
 use crate::Request;
 use crate::runner::{Outcome, Runner};
 
-/// Planning has usually no need to wait. If it does, that wait is left to the statement's own turn.
-const PLAN_FOR: Duration = Duration::from_millis(50);
+/// Planning ahead waits for no table's lock, but on a cold node it waits for the catalog's blocks. It may take
+/// a share of the session's timeouts for that, within these bounds. The rest is left to the statement's own turn.
+const PLAN_FOR: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
 
 impl Conversation<'_> {
     /// Runs `planning` in a transaction of its own, and says whether its plans may be used. Whatever goes wrong
@@ -24,7 +26,9 @@ impl Conversation<'_> {
         block.enter()?;
         let planned = async {
             env.start_statement().await?;
-            env.connection.start_request(Some(PLAN_FOR));
+            let share = env.session.settings.borrow().current.share_of_timeouts();
+            let most = if planted!("guess-waits-and-gives-up") { PLAN_FOR.0 } else { PLAN_FOR.1 };
+            env.connection.start_request(Some(share.clamp(PLAN_FOR.0, most)));
             planning.await
         };
         let is_planned = planned.await.is_ok() && env.local.notices.borrow().len() == notices;
@@ -43,7 +47,7 @@ impl Conversation<'_> {
         }
         let checking = async {
             for bound in batch.statements.iter_mut().filter(|it| it.plan.is_some()) {
-                let _locks = env.transaction().lock_briefly();
+                let _guessing = env.transaction().guess();
                 bound.plan = Some(bound.prepared.plan(env).await?);
             }
             Ok(())
@@ -64,7 +68,7 @@ impl Conversation<'_> {
                     let source = env.source(check_utf8(sql)?, param_types)?;
                     if source.query().is_some() {
                         env.show_statement(&source.text);
-                        let _locks = env.transaction().lock_briefly();
+                        let _guessing = env.transaction().guess();
                         source.plan(env).await?;
                     }
                 }

@@ -35,11 +35,11 @@ impl Batch {
         Ok(Self::whole_string(bound.collect(), text))
     }
 
-    /// Plans a string's queries in an open transaction, and keeps no lock from that.
+    /// Plans a string's queries in an open transaction, and neither waits for a table nor keeps its lock.
     pub async fn plan_ahead(&mut self, env: &Environment) -> Result<()> {
         for Bound { prepared, plan, .. } in &mut self.statements {
             if prepared.is_query() {
-                let _locks = env.transaction().lock_briefly();
+                let _guessing = env.transaction().guess();
                 *plan = Some(Plan::in_string(env, &prepared.source).await?);
             }
         }

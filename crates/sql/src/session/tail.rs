@@ -1,10 +1,7 @@
 //! A batch's *tail*: its last statements, which read nothing, and whose updates may thus be additions.
 //!
-//! The batch's plans are only a guess until they run. So before its first addition the session checks
-//! that the plans of the whole tail hold. It keeps no lock from that, so a later statement may still gain a
-//! trigger during a wait. The tail is then [run again](super::driver).
-
-use std::time::Duration;
+//! The batch's plans are only a guess until they run, so a statement may turn out to have gained a trigger. The
+//! tail is then [run again](super::driver). Most DDL changes nothing of the kind, so an outdated plan will do.
 
 use baton_query::{Command, Keys};
 use baton_transactions::Course;
@@ -12,9 +9,6 @@ use baton_transactions::Course;
 use super::batch::{Batch, Bound};
 use crate::environment::Environment;
 use crate::runner::Plan;
-
-/// The plans' check has usually no need to wait. If it does, a change of a table is probably under way.
-const CHECK_FOR: Duration = Duration::from_millis(50);
 
 fn is_blind(plan: &Plan) -> bool {
     plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
@@ -39,24 +33,15 @@ impl Batch {
         self.tail.is_some_and(|first| first <= at) && self.statements[at].plan.is_some()
     }
 
-    /// Says whether it has begun. If anything is in doubt, this statement takes its lock.
+    /// Says whether it has begun. If not, this statement takes its lock.
     ///
     /// Locks are cheaper while the batch can dash to its commit. Once it has to wait for anything, all
     /// its updates had better be additions, even on cold rows: no convoy can form behind those.
-    pub async fn begin_tail(&mut self, env: &Environment, at: usize) -> bool {
+    pub fn begin_tail(&mut self, env: &Environment, at: usize) -> bool {
         let tail = || self.statements[at..].iter().filter_map(Bound::query);
-        let check_plans = async {
-            env.start_statement().await.ok()?;
-            let _locks = env.transaction().lock_briefly();
-            for (plan, _) in tail() {
-                plan.holds(env).await.ok()?.then_some(())?;
-            }
-            Some(())
-        };
         let begins = (env.transaction().foresees_additions() || !env.connection.can_dash())
             // A deferred check reads at the commit.
-            && env.deferred.is_empty()
-            && matches!(Box::pin(baton_host::timeout(CHECK_FOR, check_plans)).await, Ok(Some(())));
+            && env.deferred.is_empty();
         if begins {
             let keys =
                 Vec::from_iter(tail().map(|(plan, params)| Keys::of(env, &plan.prepared, params)));

@@ -5,6 +5,7 @@ mod lines;
 mod meetings;
 mod reservable;
 mod rules;
+mod surges;
 mod waits;
 mod wide_rows;
 
@@ -39,6 +40,12 @@ impl Stage {
         let mut keeper = nodes[0].connect().await;
         keeper.run(SCHEMA).await;
         Self { nodes, keeper }
+    }
+
+    /// At level 3, where a few hundred additions fill a cell for as long as they are open.
+    async fn without_sheets() -> Self {
+        baton_simhost::Machine::current().set_releases_ahead(-1);
+        Self::new().await
     }
 
     /// From now on, pipelines can't get past [`LATCH`], and so prefer additions to locks.

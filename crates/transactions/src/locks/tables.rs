@@ -132,7 +132,24 @@ impl Drop for BriefLocks {
     }
 }
 
+/// While it lasts, its transaction's weak locks are brief and wait for nobody.
+pub struct Guessing(BriefLocks);
+
+impl Drop for Guessing {
+    fn drop(&mut self) {
+        self.0.0.0.is_guessing.set(false);
+    }
+}
+
 impl Transaction {
+    /// For plans that are only a guess, and are checked under real locks before they run. They go by the committed
+    /// definitions, even of a table that another holds. If a wait cost a batch its plans, each that came during
+    /// some DDL would then lock its hot rows, and fetch its leaves while it held them.
+    pub fn guess(&self) -> Guessing {
+        self.0.is_guessing.set(!baton_host::planted!("guess-waits-and-gives-up"));
+        Guessing(self.lock_briefly())
+    }
+
     /// For a look at the plans of statements whose turn is yet to come. To keep their tables locked through
     /// an earlier statement's wait would break the order in which the client takes its locks.
     pub fn lock_briefly(&self) -> BriefLocks {
@@ -215,7 +232,11 @@ impl Transaction {
             if !is_held {
                 connection.0.session.tables.lock().push(used);
             }
-            let rivals = |held| mode.conflicts_with(held) && !precedence.over_holders.has(held);
+            let rivals = |held| {
+                mode.conflicts_with(held)
+                    && !precedence.over_holders.has(held)
+                    && !self.0.is_guessing.get()
+            };
             let rival = match Box::pin(self.read_table_cell(table, rivals)).await? {
                 Err(rival) => rival,
                 Ok(Admission { version, jumps }) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_cache::{Seniority, Tally};
 use baton_host::{planted, rare};
-use baton_model::{BlockId, Lsn};
+use baton_model::{BlockId, LifeId, Lsn};
 use baton_tree::LeafMut;
 use bytes::Bytes;
 
@@ -15,6 +15,8 @@ use crate::commit::status::Inquiry;
 use crate::database::NodeState;
 use crate::errands::spots;
 use crate::locks::mode::Mode;
+use crate::peers::Message;
+use crate::row::addition::sheet::Sheets;
 use crate::row::addition::store::Admission;
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Step, Version};
@@ -26,8 +28,22 @@ use crate::spans::Span;
 use crate::{Error, Isolation, Result, RowLock};
 
 impl NodeState {
+    pub(crate) fn receive_post(
+        self: &Arc<Self>,
+        from: LifeId,
+        number: u64,
+        post: Post,
+        seniority: Option<Seniority>,
+    ) {
+        let node = self.clone();
+        self.life.spawn(async move {
+            let applied = node.take_post(Post { seniority, ..post }).await;
+            node.tell(from, &Message::Answer(number, applied.map(Applied::into_answer)));
+        });
+    }
+
     /// It fails only if this life has ended, since the sender must learn of every change that is made.
-    pub(crate) async fn take_post(self: &Arc<Self>, post: Post) -> Result<Applied> {
+    async fn take_post(self: &Arc<Self>, post: Post) -> Result<Applied> {
         self.until_open().await;
         let (applied, end) = self.make_changes(&post).await?;
         if !planted!("rule-24-post-answered-before-durable") {
@@ -65,13 +81,16 @@ impl NodeState {
     ) -> Result<Option<(BlockId, Lsn)>> {
         let (forest, tree) = (self.forest(), post.tree);
         self.cache.pace(logged, key.len() + change.size()).await?;
-        let seniority =
-            if post.blocks_others { Seniority::BLOCKER } else { self.cache.seniority_now() };
+        let seniority = match post.seniority {
+            _ if post.blocks_others => Seniority::BLOCKER,
+            Some(senders) if !planted!("post-is-as-old-as-its-arrival") => senders,
+            _ => self.cache.seniority_now(),
+        };
         let (mut in_line, mut deadline) = (None, None);
         loop {
             // A sender that has aborted or died holds no lock on the table any more. If the tree has been
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
-            let mut leaf = self.pin_among_loads(tree, key, Some(seniority), |_| false).await?;
+            let (mut leaf, sheets) = self.pin_with_sheets((tree, key), seniority).await?;
             let id = leaf.block().id();
             // Its ending has overtaken it, so nobody would clean up.
             if self.standing(post.xid, LATEST) == Standing::Aborted {
@@ -84,10 +103,10 @@ impl NodeState {
                 Posted::Insert(value) => self.insert_for(post, key, value, &mut leaf),
                 Posted::Delete => self.delete_for(post, key, &mut leaf)?,
                 Posted::Add(addition) => {
-                    self.add_for(post, (key, addition), None, &mut leaf, applied)?
+                    self.add_for(post, (key, addition), None, (&mut leaf, &sheets), applied)?
                 }
                 Posted::AddInTurn(addition, pass) => {
-                    self.add_for(post, (key, addition), Some(*pass), &mut leaf, applied)?
+                    self.add_for(post, (key, addition), Some(*pass), (&mut leaf, &sheets), applied)?
                 }
             };
             match outcome {
@@ -124,12 +143,12 @@ impl NodeState {
                 Admission::Full(_) => {
                     drop(leaf);
                     rare!("addition: its post waits for room");
-                    let folder = self.fold_soon(tree, key);
+                    let room = self.ask_for_room(tree, key);
                     let has_hope = async {
                         if in_line.is_some() {
-                            return folder.await_round().await;
+                            return room.await_round().await;
                         }
-                        in_line = Some((folder.join_line().await, folder));
+                        in_line = Some((room.join_line().await, room));
                         true
                     };
                     deadline = deadline.or_else(|| Some(baton_host::now() + post.patience?));
@@ -195,11 +214,14 @@ impl NodeState {
         post: &Post,
         (key, addition): (&[u8], &Addition),
         pass: Option<Pass>,
-        leaf: &mut LeafMut<'_>,
+        (leaf, sheets): (&mut LeafMut<'_>, &Sheets),
         applied: &mut Applied,
     ) -> Result<Admission> {
         let stored = leaf.get(key).unwrap_or_default().to_vec();
-        let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
+        let (mut cell, standing) = (Cell::parse_head(&stored)?, |xid| self.standing(xid, LATEST));
+        if sheets.may_have(post.xid) && !planted!("rule-25-repeated-post-overlooks-sheets") {
+            cell.read_sheets(sheets)?;
+        }
         // The few of a hot row's additions that have aborted go with the next fold. To look each up for
         // every post would be most of its cost.
         let additions = std::mem::take(&mut cell.additions);
@@ -239,14 +261,14 @@ impl NodeState {
             }
         }
         // The signs stop newcomers for just as long as a locker waits.
-        if let Some(Pass { line, has_locker, .. }) = turn {
+        if let Some(Pass { line, has_locker, .. }) = turn.filter(|it| it.line != post.xid) {
             if !has_locker {
                 cell.leave_line_to_additions(line);
             } else if !cell.signs().any(|sign| sign.mode.bars_additions()) {
                 cell.lockers.push(Locker::sign(line, RowLock::Share.into()));
             }
         }
-        Ok(self.admit(row, leaf, (&mut cell, &litter), by, addition, standing))
+        self.admit(row, leaf, (&mut cell, sheets, &litter), by, addition, standing)
     }
 
     /// Stamps or removes what a transaction has posted here. Leaves that are not at hand are left to
@@ -264,7 +286,7 @@ impl NodeState {
         for (key, leaf) in keys {
             let span = Span::point(tree, &key);
             if are_additions {
-                self.fold_if_due(tree, &key, leaf);
+                self.fold_if_due(tree, &key, xid, leaf);
             } else if !tidy_now(&span, leaf) {
                 self.sweeper.sweep_soon([span]);
             }

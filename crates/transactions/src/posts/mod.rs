@@ -29,6 +29,7 @@ pub mod sender;
 
 use std::time::Duration;
 
+use baton_cache::Seniority;
 use baton_model::{BlockId, Timestamp};
 use baton_tree::Tree;
 use bytes::Bytes;
@@ -52,6 +53,9 @@ pub struct Post {
     /// The sender's lock timeout, which bounds a wait for room in a cell.
     patience: Option<Duration>,
     changes: Vec<(Bytes, Posted)>,
+    /// That of a sender which keeps leaves while it waits. It travels beside the rest, in [`crate::peers::Message::SeniorPost`].
+    #[serde(skip)]
+    seniority: Option<Seniority>,
 }
 
 /// What a post does to one key.
@@ -69,6 +73,7 @@ pub enum Posted {
 /// Lets an addition pass the signs of the line in which it has a turn.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pass {
+    /// Or one that has ended, or the sender's own ID if it knows of none.
     pub line: Xid,
     /// A waiter in that line would keep additions out.
     pub has_locker: bool,

@@ -62,6 +62,8 @@ pub enum InTurn {
     Made,
     /// This lock is in its way.
     Behind(Xid, Mode),
+    /// The row has another line than that of its pass.
+    Outside(Xid),
     NotMade,
     /// Its holder has died.
     InDoubt,
@@ -127,7 +129,7 @@ impl Offer<'_> {
         if applied.has_timed_out { Err(Error::LockTimeout) } else { Ok(Some(applied)) }
     }
 
-    /// For a waiter that has a turn. Whatever keeps this from being made, a visit to the leaf meets it too.
+    /// For a waiter that has a turn, or knows of no line. Whatever keeps this from being made, a visit to the leaf meets it too.
     pub(crate) async fn post_in_turn(&self, pass: Pass) -> Result<InTurn> {
         let &Self { statement, tree, key, .. } = self;
         let node = statement.transaction().node();
@@ -143,6 +145,7 @@ impl Offer<'_> {
             {
                 InTurn::Behind(xid, mode)
             }
+            Some(Applied { remark: Some(Remark::Line(line)), .. }) => InTurn::Outside(line),
             Some(applied) if applied.leaves.is_empty() => InTurn::NotMade,
             Some(applied) => {
                 statement.reach(

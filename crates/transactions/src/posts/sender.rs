@@ -1,10 +1,12 @@
 //! Posting a transaction's changes, and seeing to them when it rolls back or ends.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_cache::Tally;
 use baton_host::{planted, rare};
-use baton_model::BlockId;
+use baton_model::{BlockId, Level};
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -288,7 +290,8 @@ impl Transaction {
         self.connection().note_data();
         let (blocks_others, patience) =
             (self.0.has_locked.get(), self.connection().0.timeouts.get().lock);
-        let post = Rc::new(Post { tree, xid, step, blocks_others, patience, changes });
+        let seniority = self.connection().0.leaves.borrow().seniority_of_pipeline();
+        let post = Rc::new(Post { tree, xid, step, blocks_others, patience, changes, seniority });
         let answer = deliver(post.clone()).shared();
         let sent = Rc::new(Sent { target, post, answer, is_deferred: false.into() });
         self.0.posts.borrow_mut().0.push(sent.clone());
@@ -317,19 +320,28 @@ impl Transaction {
         Ok(())
     }
 
-    /// Makes ordinary writes of the posts from `step` on, for a rollback to undo.
+    /// Takes back the additions from `step` on, and makes ordinary writes of the other posts, for a rollback to undo.
     pub(crate) async fn recall_posts_since(&self, step: Step) -> Result<()> {
         if !planted!("rule-24-post-undone-before-its-answer") {
             self.await_posts().await?;
         }
-        let (mut posts, mut writes) = (self.0.posts.borrow_mut(), self.0.writes.borrow_mut());
-        for sent in posts.0.extract_if(.., |sent| sent.post.step >= step.0) {
+        let (node, logged, mut added_to) = (self.node(), Tally::begun(), BTreeSet::new());
+        for sent in self.0.posts.borrow_mut().0.extract_if(.., |sent| sent.post.step >= step.0) {
             rare!("post: it is rolled back to a savepoint");
             let steps = (Step(sent.post.step), Step(sent.post.step));
             for key in sent.keys().filter(|_| !planted!("rule-24-savepoint-keeps-posts")) {
-                let span = Span { steps, ..Span::point(sent.post.tree, key) };
-                writes.spans.add(span, self.node().config.max_spans);
+                if sent.post.changes[0].1.is_addition() {
+                    added_to.insert((sent.post.tree, key.clone(), sent.post.xid));
+                } else {
+                    let span = Span { steps, ..Span::point(sent.post.tree, key) };
+                    self.0.writes.borrow_mut().spans.add(span, node.config.max_spans);
+                }
             }
+        }
+        for (tree, key, xid) in added_to {
+            let withdrawing = node.withdraw_additions((tree, &key), (xid, step), &logged);
+            node.life.until_ended(withdrawing).await??;
+            self.0.undone.update(|count| count + 1);
         }
         Ok(())
     }
@@ -344,7 +356,14 @@ impl NodeState {
     ) -> impl Future<Output = Result<Option<Applied>>> + use<> {
         let (node, number) = (self.clone(), self.unique_number());
         self.counters.posts.add_one();
-        let call = self.start_call(target.home, number, &Message::Post(number, Post::clone(&post)));
+        let message = match post.seniority.filter(|_| self.life.view().level >= Level::FOURTH) {
+            Some(seniority) => {
+                baton_host::observe!("written-at", Level::FOURTH.0.into());
+                Message::SeniorPost(number, Post::clone(&post), seniority)
+            }
+            None => Message::Post(number, Post::clone(&post)),
+        };
+        let call = self.start_call(target.home, number, &message);
         async move {
             let applied = match node.finish_call(call).await? {
                 Some(Answer::Post(applied)) => applied,
@@ -371,7 +390,9 @@ impl NodeState {
         rare!("post: its holder dies");
         for (count, (key, _)) in post.changes.iter().enumerate() {
             let leaf = self.forest().read(post.tree, key).await?;
-            if !Cell::parse(leaf.get(key).unwrap_or_default())?.parties().any(|xid| xid == post.xid)
+            if !Cell::parse_head(leaf.get(key).unwrap_or_default())?
+                .parties()
+                .any(|xid| xid == post.xid)
             {
                 return Ok(count);
             }

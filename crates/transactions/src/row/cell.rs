@@ -5,9 +5,11 @@
 //!
 //! | Item | Tag | Then |
 //! | --- | --- | --- |
+//! | Heading | `1 1 0 1 0 0 0 0` | the number of mentions, if there are any |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
 //! | Addition | `1 1 0 0 0 0 1 sets` | turn if it sets, life, serial number, step, terms |
+//! | Mention | `1 1 0 1 0 0 0 1` | a [sheet] of further additions (12), a bit for each that is pending |
 //! | Slip | `1 1 0 0 0 1 0 sets` | turn if it sets, its version's timestamp, how much earlier its own is, terms |
 //! | Winner | `1 1 0 0 0 1 1 0` | column, timestamp, turn |
 //! | Spill | `1 1 0 0 slips 0 0 rekeyed` | block (8), generation (8), offset, last break |
@@ -20,12 +22,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use baton_host::planted;
 use baton_model::{BlockId, Timestamp, common_prefix, common_suffix};
 use baton_tree::OverflowId;
 use smallvec::SmallVec;
 
 use crate::locks::mode::Mode;
 use crate::row::addition::settings::Winner;
+use crate::row::addition::sheet::{self, HEADING, MENTION, Mention};
 use crate::row::addition::{Pending, Slip};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::recipe::{self, Part};
@@ -175,6 +179,8 @@ pub struct Cell<'a> {
     pub lockers: SmallVec<[Locker; 2]>,
     /// From the last to be admitted down, so that admitting one logs only the cell's first bytes.
     pub additions: Vec<Pending<'a>>,
+    /// The sheets whose additions are not in that list.
+    pub unread: Vec<Mention<'a>>,
     pub winners: Vec<Winner>,
     pub versions: SmallVec<[Version<'a>; 4]>,
     /// Those that a reader may need who passes over one of these versions.
@@ -246,7 +252,17 @@ pub fn stamp(cell: &[u8], at: Timestamp) -> [u8; 9] {
 }
 
 impl<'a> Cell<'a> {
+    /// It refuses a cell that has sheets, so that nobody overlooks their additions. See [`Self::parse_with`].
+    #[inline]
     pub fn parse(stored: &'a [u8]) -> Result<Self> {
+        match sheet::count(stored) {
+            0 => Self::parse_head(stored),
+            _ => Err(Error::malformed("row with sheets")),
+        }
+    }
+
+    /// For those to whom it doesn't matter that some of the additions may be [`Self::unread`].
+    pub fn parse_head(stored: &'a [u8]) -> Result<Self> {
         let (mut cell, mut input) = (Self::default(), Input(stored));
         while let Some(tag) = input.byte() {
             cell.parse_item(tag, &mut input).ok_or_else(|| Error::malformed("row"))?;
@@ -263,8 +279,12 @@ impl<'a> Cell<'a> {
                 _ => self.slips.push(Slip::parse(turn, input)?),
             }
             return Some(());
-        } else if tag == WINNER {
-            self.winners.push(Winner::parse(input)?);
+        } else if matches!(tag, WINNER | HEADING | MENTION) {
+            match tag {
+                WINNER => self.winners.push(Winner::parse(input)?),
+                MENTION => self.unread.push(Mention::parse(input)?),
+                _ => _ = input.number()?,
+            }
             return Some(());
         }
         let first = input.fixed()?;
@@ -318,6 +338,12 @@ impl<'a> Cell<'a> {
             }
         };
         out.clear();
+        let (additions, listed) =
+            additions.split_at(additions.iter().take_while(|it| it.line.is_none()).count());
+        let has_sheets = !(listed.is_empty() && self.unread.is_empty());
+        if has_sheets {
+            self.encode_heading(listed, out);
+        }
         for locker in &self.lockers {
             let role = if locker.waiting { SIGN } else { 0 };
             out.push(LOCKER | role | locker.mode.code());
@@ -327,6 +353,9 @@ impl<'a> Cell<'a> {
         for addition in additions {
             put_tag(out, ADDITION, addition.turn);
             addition.encode(out);
+        }
+        if has_sheets {
+            self.encode_mentions(listed, out);
         }
         for winner in &self.winners {
             out.push(WINNER);
@@ -416,6 +445,7 @@ impl<'a> Cell<'a> {
 
     pub fn refers_to(&self, id: OverflowId) -> bool {
         self.versions.iter().flat_map(Version::overflows).any(|other| other == id)
+            || self.unread.iter().any(|it| it.sheet == id && !planted!("vacuum-overlooks-sheets"))
     }
 
     /// The values in overflow that versions which have left the cell refer to, and it does not.
@@ -536,51 +566,4 @@ impl Version<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    #[test]
-    fn the_waiters_that_earlier_releases_stored_hold_no_lock() {
-        for (tag, locks) in [(0x82, 1), (0x92, 0), (0xB2, 0), (0xA2, 0)] {
-            let (stored, mut encoded) = ([tag, 7, 0, 0, 0, 0, 0, 0, 0, 1], Vec::new());
-            let cell = Cell::parse(&stored).unwrap();
-            assert_eq!((cell.locks().count(), cell.signs().count()), (locks, 1 - locks));
-            cell.encode(&mut encoded);
-            assert_eq!((encoded[0], &encoded[1..]), (tag.min(0x92), &stored[1..]));
-        }
-    }
-
-    proptest! {
-        #[test]
-        fn versions_keep_their_values_through_pushes_and_removals(
-            edits in vec((vec(0..2u8, 0..24), any::<Option<usize>>()), 1..20),
-        ) {
-            let (mut stored, mut model) = (Vec::new(), Vec::new());
-            for (value, removal) in edits {
-                let old = stored.clone();
-                let mut cell = Cell::parse(&old).unwrap();
-                let (author, body) = (Author::Intent(Xid(7)), Body::Whole(value.clone().into()));
-                cell.push(Version { kind: Kind::Update, author, step: Step(300), body });
-                model.insert(0, value);
-                if let Some(index) = removal.map(|index| index % model.len()) {
-                    prop_assert_eq!(cell.remove(index).body, Body::Whole(model.remove(index).into()));
-                }
-                cell.encode(&mut stored);
-                prop_assert_eq!(&Cell::parse(&stored).unwrap(), &cell);
-                for (index, value) in model.iter().enumerate() {
-                    prop_assert_eq!(cell.full_body(index), Body::Whole(value.into()));
-                }
-            }
-        }
-
-        #[test]
-        fn any_bytes_parse_or_are_refused(bytes in vec(any::<u8>(), 0..60)) {
-            if let (Some(settled), Ok(cell)) = (Settled::of(&bytes), Cell::parse(&bytes)) {
-                prop_assert_eq!(cell.full_body(0), Body::Whole(bytes[settled.value].into()));
-            }
-        }
-    }
-}
+mod tests;

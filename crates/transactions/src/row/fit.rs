@@ -98,7 +98,8 @@ impl Attempt<'_> {
         let mut encoded = self.requester.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
         let joins_crowd = joins && is_crowded;
-        let spare = if cell.additions.is_empty() { 0 } else { ROOM_TO_FOLD };
+        let to_fold = || ROOM_TO_FOLD + cell.growth_by_sheets(&Default::default());
+        let spare = if cell.additions.is_empty() { 0 } else { to_fold() };
         let max = max_len(limits, key, joins_crowd).saturating_sub(spare);
         while encoded.len() > max {
             if let Some(next) = self.shrink(cell, max, encoded.len(), joins_crowd)? {

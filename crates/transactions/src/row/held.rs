@@ -18,7 +18,7 @@ impl Transaction {
     ) -> Option<T> {
         let own = self.xid_if_assigned()?;
         let leaf = self.node().forest().read(tree, key).now_or_never()?.ok()?;
-        look(own, &Cell::parse(leaf.get(key)?).ok()?)
+        look(own, &Cell::parse_head(leaf.get(key)?).ok()?)
     }
 
     /// Whether it surely has a lock that keeps others from changing the row. Every snapshot from now

@@ -64,7 +64,7 @@ impl Requester<'_> {
             self.keep_mark();
             return Ok(());
         }
-        let cell = Cell::parse(leaf.get(self.request.key).unwrap_or_default())?;
+        let cell = Cell::parse_head(leaf.get(self.request.key).unwrap_or_default())?;
         let own = self.transaction.xid_if_assigned();
         if cell.writers().any(|xid| Some(xid) == own) {
             return Ok(());

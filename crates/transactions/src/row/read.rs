@@ -12,6 +12,8 @@ use futures::FutureExt;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::database::NodeState;
+use crate::row::addition::overflow::Fetcher;
+use crate::row::addition::sheet::{self, Sheets};
 use crate::row::addition::{Arrears, Pending};
 use crate::row::cell::{Author, Body, Cell, Kind, Settled, Step};
 use crate::{Error, Result, Row, Transaction, Xid};
@@ -50,6 +52,10 @@ impl<'a> Picked<'a> {
         let version = &cell.versions[index];
         let body = cell.full_body(index).into_owned();
         Picked { kind: version.kind, at: version.stamp(), body }
+    }
+
+    fn into_owned(self) -> Picked<'static> {
+        Picked { kind: self.kind, at: self.at, body: self.body.into_owned() }
     }
 
     /// Changes the row, or its excerpt.
@@ -91,6 +97,7 @@ pub struct Reader {
     has_missed: bool,
     /// The one that it took in place of the latest versions.
     snapshot: Option<Arc<Snapshot>>,
+    fetcher: Option<Box<Fetcher>>,
 }
 
 impl Reader {
@@ -106,6 +113,7 @@ impl Reader {
             may_take_snapshot: false,
             has_missed: false,
             snapshot: None,
+            fetcher: None,
         }
     }
 
@@ -135,7 +143,7 @@ impl Reader {
         let mut unknown = false;
         for stored in entries.map(|index| leaf.value(index)) {
             if Settled::below_lockers(stored, self.last_commit).is_none() {
-                for xid in Cell::parse(stored)?.authors() {
+                for xid in Cell::parse_head(stored)?.authors() {
                     unknown |= self.look(xid) == Standing::Unknown;
                 }
             }
@@ -156,19 +164,29 @@ impl Reader {
         if !self.is_latest() || entries.clone().all(is_settled) {
             return Ok(true);
         }
-        Box::pin(self.accept_latest(leaf, entries)).await
+        Box::pin(self.accept_latest(tree, leaf, entries)).await
     }
 
-    async fn accept_latest(&mut self, leaf: &Leaf, entries: Range<usize>) -> Result<bool> {
+    async fn accept_latest(
+        &mut self,
+        tree: Tree,
+        leaf: &Leaf,
+        entries: Range<usize>,
+    ) -> Result<bool> {
         // Answers from several moments could add up to a balance that the row never had.
         let has_additions = |stored| {
             Settled::of(stored).is_none()
-                && Cell::parse(stored).is_ok_and(|cell| !cell.additions.is_empty())
+                && Cell::parse_head(stored).is_ok_and(|cell| cell.has_additions())
         };
         if self.may_take_snapshot && entries.clone().map(|at| leaf.value(at)).any(has_additions) {
             return self.take_snapshot().await.map(|()| false);
         }
         let commits = self.knowledge.commits();
+        for stored in entries.clone().map(|at| leaf.value(at)).filter(|it| sheet::count(it) > 0) {
+            let Some(sheets) = self.sheets_of(tree, stored).await? else { return Ok(false) };
+            Cell::parse_with(stored, &sheets)?.adders().for_each(|xid| _ = self.look(xid));
+            self.learn().await?;
+        }
         self.study(leaf, entries).await?;
         if self.knowledge.commits() == commits || self.is_current(leaf) {
             return Ok(true);
@@ -282,23 +300,54 @@ impl Reader {
                 body: Body::Whole(stored[value].into()),
             }));
         }
+        if sheet::count(stored) > 0 {
+            return Box::pin(self.pick_with_sheets(tree, key, stored)).await;
+        }
         let earlier = self.transaction.0.absorbed.borrow().undo(
             (tree, key),
             self.viewpoint.before,
             stored,
         )?;
-        let Some(earlier) = earlier else { return self.pick_unsettled(tree, key, stored).await };
-        let picked = Box::pin(self.pick_unsettled(tree, key, &earlier)).await?;
-        Ok(picked.map(|Picked { kind, at, body }| Picked { kind, at, body: body.into_owned() }))
+        let Some(earlier) = earlier else {
+            return self.pick_unsettled(tree, key, Cell::parse(stored)?).await;
+        };
+        let picked = Box::pin(self.pick_unsettled(tree, key, Cell::parse(&earlier)?)).await?;
+        Ok(picked.map(Picked::into_owned))
+    }
+
+    /// `None` if one has been freed since the leaf was copied.
+    async fn sheets_of(&mut self, tree: Tree, stored: &[u8]) -> Result<Option<Sheets>> {
+        let reading =
+            self.fetcher.get_or_insert_default().read(self.transaction.node(), tree, stored);
+        self.transaction.connection().interruptible(reading).await?
+    }
+
+    async fn pick_with_sheets(
+        &mut self,
+        tree: Tree,
+        key: &[u8],
+        stored: &[u8],
+    ) -> Result<Option<Picked<'static>>> {
+        if let Some(sheets) = self.sheets_of(tree, stored).await? {
+            let mut cell = Cell::parse_with(stored, &sheets)?;
+            if baton_host::planted!("rule-26-reader-overlooks-sheets") {
+                cell.additions.retain(|it| it.line.is_none());
+            }
+            return Ok(self.pick_unsettled(tree, key, cell).await?.map(Picked::into_owned));
+        }
+        baton_host::rare!("addition: its sheet has gone before its reader");
+        self.require_tick()?;
+        let leaf = self.leaf_for(tree, key).await?;
+        let Some(stored) = leaf.get(key) else { return Ok(None) };
+        Ok(self.pick(tree, key, stored).await?.map(Picked::into_owned))
     }
 
     async fn pick_unsettled<'a>(
         &mut self,
         tree: Tree,
         key: &[u8],
-        stored: &'a [u8],
+        cell: Cell<'a>,
     ) -> Result<Option<Picked<'a>>> {
-        let cell = Cell::parse(stored)?;
         let mut arrears = Arrears::default();
         let Some(mut picked) = self.pick_version(tree, key, &cell, &mut arrears).await? else {
             return Ok(None);
@@ -436,6 +485,6 @@ impl Reader {
 
     /// Whether any of a cell's writers takes a question to find out about.
     pub fn is_puzzled_by(&mut self, stored: &[u8]) -> Result<bool> {
-        Ok(Cell::parse(stored)?.authors().any(|xid| self.look(xid) == Standing::Unknown))
+        Ok(Cell::parse_head(stored)?.authors().any(|xid| self.look(xid) == Standing::Unknown))
     }
 }

@@ -1,8 +1,10 @@
-//! The bytes of cells, additions and shortcuts as level 1 stores them. They can change only with a new level.
+//! The bytes of cells, additions and shortcuts as level 1 stores them, and of sheets as level 4 does. They can change only with a new level.
 
 use baton_fields::Exact;
 use baton_model::{BlockId, Timestamp};
+use baton_tree::OverflowId;
 
+use super::addition::sheet::{Sheet, Sheets};
 use super::addition::{Addition, Moment, Side};
 use super::cell::{Author, Body, Cell, Kind, Locker, Spill, Step};
 use super::shortcuts::{ChunkAddress, Shortcut};
@@ -34,6 +36,24 @@ fn a_cell_with_every_kind_of_item() {
     assert_eq!(cell.spill, Some(spill));
     cell.encode(&mut encoded);
     assert_eq!(encoded, stored);
+}
+
+#[test]
+fn a_cell_with_a_sheet() {
+    let (id, whole) =
+        ([0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 24], [0x08, 60, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let addition = |serial| [0xC2, 2, serial, 1, 3, 0x10, 25, 5];
+    let sheet = Sheet::new(OverflowId::from_bytes(id), [7, 6, 5].map(addition).concat()).unwrap();
+    let stored = [&[0xD0, 1][..], &addition(8), &[0xD1], &id, &[1, 0b101], &whole].concat();
+
+    let (sheets, mut encoded) = (Sheets(vec![sheet.into()]), Vec::new());
+    let cell = Cell::parse_with(&stored, &sheets).unwrap();
+    assert_eq!(Vec::from_iter(cell.adders().map(Xid::serial)), [8, 7, 5]);
+    for cell in [cell, Cell::parse_head(&stored).unwrap()] {
+        cell.encode(&mut encoded);
+        assert_eq!(encoded, stored);
+    }
+    assert!(Cell::parse(&stored).is_err());
 }
 
 #[test]

@@ -261,7 +261,7 @@ impl Requester<'_> {
         let leaf = connection.interruptible(reading).await?.map_err(Error::from)?;
         transaction.check_running()?;
         let (mut cell, mut pruned) =
-            (Cell::parse(leaf.get(key).unwrap_or_default())?, leaf.pruned());
+            (Cell::parse_head(leaf.get(key).unwrap_or_default())?, leaf.pruned());
         // A large load's rows stay unstamped. Their writer may have changed them since a stale copy was made.
         if cell.writers().next().is_some() {
             pruned =
@@ -291,7 +291,7 @@ impl Requester<'_> {
         for group in cell.locks().filter_map(|lock| self.group_behind(lock)) {
             group.seen_on.get_or_init(|| decision.dependency);
         }
-        let lacks_additions = !cell.additions.is_empty();
+        let lacks_additions = cell.has_additions();
         let edit = decide(Some(Base {
             value,
             huge: None,

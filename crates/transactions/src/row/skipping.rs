@@ -115,10 +115,10 @@ impl Requester<'_> {
         if !is_in_doubt {
             return Ok(None);
         }
-        let mut strangers = Vec::new();
+        let mut strangers = Vec::from_iter(cell.adders());
         for stored in (0..leaf.len()).map(|index| leaf.value(index)) {
             if Settled::of(stored).is_none() {
-                strangers.extend(Cell::parse(stored)?.parties());
+                strangers.extend(Cell::parse_head(stored)?.parties());
             }
         }
         strangers.sort_unstable();

@@ -7,6 +7,7 @@ use baton_tree::{LeafMut, OverflowId, Tree};
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::NodeState;
+use crate::row::addition::sheet;
 use crate::row::cell::{self, Author, Cell, Settled, Version};
 use crate::spans::Span;
 use crate::{Result, Xid};
@@ -34,7 +35,7 @@ impl Cell<'_> {
             standing => !standing.has_let_go(),
         });
         self.additions.retain(|addition| standing(addition.xid) != Standing::Aborted);
-        if self.additions.is_empty() {
+        if !self.has_additions() {
             self.winners.clear();
         }
         // From the oldest intent up, so that no stamp ends up above an intent.
@@ -95,6 +96,11 @@ impl NodeState {
         litter: &Litter,
     ) -> bool {
         let is_stored = match leaf.search(key) {
+            Ok(index) if sheet::count(leaf.value(index)) > sheet::count(encoded) => {
+                let before = leaf.value(index).to_vec();
+                let is_stored = overwrite(leaf, index, encoded);
+                is_stored.then(|| self.free_sheets(tree, &before, encoded)).is_some()
+            }
             Ok(index) => overwrite(leaf, index, encoded),
             Err(index) => encoded.is_empty() || leaf.insert(index, key, encoded).is_ok(),
         };
@@ -176,7 +182,7 @@ pub fn revision(
     {
         return Ok(None);
     }
-    let mut cell = Cell::parse(stored)?;
+    let mut cell = Cell::parse_head(stored)?;
     let litter = edit(&mut cell);
     encoded.clear();
     encoded.reserve(stored.len());

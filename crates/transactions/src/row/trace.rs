@@ -23,7 +23,7 @@ impl Requester<'_> {
     /// Finds what first happened to the snapshot's row, given that a later version is a break.
     pub async fn trace(&self, versions: &[u8]) -> Result<Found<()>> {
         let snapshot = self.request.snapshot.expect("only a snapshot's row is traced");
-        let cell = Cell::parse(versions)?;
+        let cell = Cell::parse_head(versions)?;
         let (mut existed, mut first_break) = (false, None);
         let mut is_last = |cell: &Cell<'_>, index: usize| {
             let version = &cell.versions[index];

@@ -7,6 +7,8 @@ use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
 use crate::leaves::Touch;
+use crate::locks::mode::Mode;
+use crate::row::addition::sheet::Sheets;
 use crate::row::addition::store::{Admission, Lack};
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Body, Cell, Kind, Locker, Version};
@@ -34,8 +36,21 @@ impl Attempt<'_> {
         self.unread_rekeys = None;
         let stored =
             smallvec::SmallVec::<[u8; 256]>::from_slice(leaf.get(request.key).unwrap_or_default());
+        let Some(sheets) = requester.node.sheets.of(&stored)? else {
+            if let Some(next) = waiter.meet_sheets(requester, leaf, Cell::parse_head(&stored)?) {
+                return Ok(next);
+            }
+            self.fetcher.get_or_insert_default().want(requester.node, leaf, request.key)?;
+            return Ok(Next::ReadSheets);
+        };
+        self.fetcher.iter_mut().for_each(|fetcher| fetcher.let_leaf_go());
         let mut recalled = None;
-        let mut cell = Cell::parse(&stored)?;
+        let mut cell = Cell::parse_head(&stored)?;
+        // Others' additions are in no addition's way.
+        let has_own = || transaction.xid_if_assigned().is_some_and(|xid| sheets.may_have(xid));
+        if !cell.unread.is_empty() && (request.mode != Mode::ADDITION || has_own()) {
+            cell.read_sheets(&sheets)?;
+        }
         // Whoever has been written over is no longer open, whatever an earlier answer said.
         let newest = cell.writers().next();
         for xid in cell.writers().filter(|&xid| Some(xid) != newest) {
@@ -67,7 +82,7 @@ impl Attempt<'_> {
         self.unread_rekeys = decision.unread_rekeys;
         Ok(match finding? {
             Finding::Proceed(live) => {
-                self.lock_and_edit(leaf, (cell, litter), live, &mut recalled, decide)?
+                self.lock_and_edit(leaf, (cell, &sheets, litter), live, &mut recalled, decide)?
             }
             Finding::Absent => Next::Done(Found::Absent),
             Finding::AlreadyWritten(step) => Next::Done(Found::AlreadyWritten(step)),
@@ -81,7 +96,7 @@ impl Attempt<'_> {
     fn lock_and_edit<'c, 'v: 'c, E: From<Error>>(
         &mut self,
         leaf: &mut LeafMut<'_>,
-        (mut cell, litter): (Cell<'c>, Litter),
+        (mut cell, sheets, litter): (Cell<'c>, &'c Sheets, Litter),
         mut live: Option<Live>,
         recalled: &'c mut Option<Arc<Vec<u8>>>,
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
@@ -107,7 +122,7 @@ impl Attempt<'_> {
                 && !is_duplicate
                 && self.requester.request.mode.bars_additions()
             {
-                return self.clear_additions(leaf, (cell, litter), decide);
+                return self.clear_additions(leaf, (cell, sheets, litter), decide);
             }
             let body = live.map(|live| cell.full_body(live.index));
             let large = live.filter(|live| cell.versions[live.index].is_big());
@@ -119,7 +134,7 @@ impl Attempt<'_> {
                 return Ok(self.apply(leaf, cell, litter, edit, true)?);
             }
             let (value, huge, is_repeat) = self.values.show(body.as_ref());
-            let lacks_additions = !cell.additions.is_empty();
+            let lacks_additions = cell.has_additions();
             let base = live.map(|Live { origin, changed, .. }| Base {
                 value,
                 huge,
@@ -150,7 +165,7 @@ impl Attempt<'_> {
                     {
                         baton_host::observe!("written-at", Level::SECOND.0.into());
                     }
-                    return Ok(self.add(leaf, (cell, litter), addition, why)?);
+                    return Ok(self.add(leaf, (cell, sheets, litter), addition, why)?);
                 }
                 edit => return Ok(self.apply(leaf, cell, litter, edit, false)?),
             }
@@ -187,7 +202,7 @@ impl Attempt<'_> {
     fn clear_additions<'v, E: From<Error>>(
         &mut self,
         leaf: &mut LeafMut<'_>,
-        (cell, litter): (Cell<'_>, Litter),
+        (cell, sheets, litter): (Cell<'_>, &Sheets, Litter),
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
         let (node, Request { tree, key, .. }) = (self.requester.node, self.requester.request);
@@ -198,7 +213,7 @@ impl Attempt<'_> {
             state.absorbed.borrow_mut().note((tree, key), step, &cell);
             self.apply(leaf, cell, litter, Edit::Absorb, false)?
         } else {
-            match node.fold((tree, key), leaf, |xid| self.requester.look(xid))? {
+            match node.fold((tree, key), leaf, sheets, |xid| self.requester.look(xid))? {
                 Some(Lack::Room(len)) => Next::Split(len),
                 Some(Lack::VersionBlock) => Next::ReadyHistory,
                 None => Next::Done(Found::Row(())),
@@ -210,7 +225,7 @@ impl Attempt<'_> {
     fn add<'c>(
         &mut self,
         leaf: &mut LeafMut<'_>,
-        (mut cell, litter): (Cell<'c>, Litter),
+        (mut cell, sheets, litter): (Cell<'c>, &'c Sheets, Litter),
         addition: &'c Addition,
         why: &std::cell::Cell<Refusal>,
     ) -> Result<Next> {
@@ -249,11 +264,11 @@ impl Attempt<'_> {
             match node.admit(
                 (tree, key),
                 leaf,
-                (&mut cell, &litter),
+                (&mut cell, sheets, &litter),
                 (xid, step),
                 addition,
                 standing,
-            ) {
+            )? {
                 Admission::Made => {
                     waiter.finish(requester, leaf, xid);
                     requester.leaves().note_write(tree, key, leaf, Touch::Adds);

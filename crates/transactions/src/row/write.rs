@@ -7,13 +7,13 @@
 //! cell, [`super::large`] the values that don't fit in it, and [`super::waiter`] the order of waiters.
 
 use std::pin::pin;
-use std::sync::Arc;
 
 use baton_model::BlockId;
 use baton_tree::LeafMut;
 
 use crate::commit::writers::Phase;
-use crate::row::addition::folding::Folder;
+use crate::row::addition::folding::Room;
+use crate::row::addition::overflow::Fetcher;
 use crate::row::cell::Spill;
 use crate::row::large::{LargeValues, Transfer};
 use crate::row::request::{Base, Edit, Request};
@@ -41,6 +41,7 @@ pub enum Next {
     AwaitRecord(Xid),
     /// Wait for room in a cell that is full of additions, of which this transaction has one.
     AwaitFold(Xid),
+    ReadSheets,
     Transfer(Transfer),
     Split(usize),
     /// Only end the turn.
@@ -57,7 +58,8 @@ pub struct Attempt<'a> {
     /// Where the row was at the last visit.
     leaf: Option<BlockId>,
     /// Kept between waits for room, so that it can tell when the cell has stalled.
-    folder: Option<Arc<Folder>>,
+    room: Option<Room>,
+    pub fetcher: Option<Box<Fetcher>>,
 }
 
 impl Transaction {
@@ -87,9 +89,10 @@ impl Transaction {
             waiter: Waiter::new(node),
             values: LargeValues::new(self, request.tree, request.huge.cloned()),
             unread_rekeys: None,
-            folder: None,
+            room: None,
+            fetcher: None,
         };
-        if attempt.waiter.joins_unseen(&attempt.requester) {
+        if attempt.waiter.joins_unseen(&attempt.requester) || request.offer.is_some() {
             let queueing = attempt.follow(Next::Wait(Obstacle::Queue));
             if let Some(found) = Box::pin(queueing).await? {
                 return Ok(found);
@@ -188,13 +191,14 @@ impl<'a> Attempt<'a> {
                 }
             }
             Next::AwaitFold(adder) => {
-                let folder = self.folder.insert(node.fold_soon(tree, key));
-                if !connection
-                    .within_lock_timeout(self.waiter.since(), folder.await_round())
-                    .await?
-                {
+                let room = self.room.insert(node.ask_for_room(tree, key));
+                if !connection.within_lock_timeout(self.waiter.since(), room.await_round()).await? {
                     self.waiter.wait(&mut self.requester, Obstacle::Room(adder)).await?;
                 }
+            }
+            Next::ReadSheets => {
+                let fetcher = self.fetcher.as_mut().expect("the visit has said which");
+                connection.interruptible(fetcher.fetch(node, tree)).await??
             }
             Next::Later => baton_host::yield_now().await,
             Next::Transfer(transfer) => self.values.transfer(key, transfer).await?,

@@ -6,7 +6,7 @@
 //! at most by the snapshots that exist already.
 
 use baton_host::{planted, rare, sleep};
-use baton_tree::{OverflowId, Tree};
+use baton_tree::{Forest, OverflowId, Tree};
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
@@ -23,15 +23,25 @@ impl Transaction {
         value: &[u8],
     ) -> Result<OverflowId> {
         self.pace_writes(value.len()).await?;
-        let (node, note) = (self.node(), [&self.xid()?.0.to_le_bytes(), key].concat());
-        node.sweeper.marks.note([tree]);
-        let forest = self.forest_for(tree, crate::Need::Growth);
-        let storing = self.connection().interruptible(forest.put_overflow(tree, &note, value));
-        storing.await.and_then(|stored| Ok(stored?)).inspect_err(|_| node.vacuum.ask())
+        let (node, forest) = (self.node(), self.forest_for(tree, crate::Need::Growth));
+        let storing = node.put_overflow(&forest, self.xid()?, (tree, key), value);
+        self.connection().interruptible(storing).await.flatten().inspect_err(|_| node.vacuum.ask())
     }
 }
 
 impl NodeState {
+    /// The cell must refer to the value before `storer` ends, or never. Ask the vacuum for a pass if this doesn't succeed.
+    pub(crate) async fn put_overflow(
+        &self,
+        forest: &Forest,
+        storer: Xid,
+        (tree, key): (Tree, &[u8]),
+        value: &[u8],
+    ) -> Result<OverflowId> {
+        self.sweeper.marks.note([tree]);
+        Ok(forest.put_overflow(tree, &[&storer.0.to_le_bytes(), key].concat(), value).await?)
+    }
+
     pub(super) async fn free_lost_values(&self, tree: Tree, rest: impl AsyncFn()) -> Result<()> {
         let mut last = None;
         while let Some(id) = self.next_lost_value(tree, last, &rest).await? {
@@ -103,7 +113,7 @@ impl NodeState {
         let mut has_ended = planted!("vacuum-ignores-writers");
         loop {
             let leaf = self.forest().read(tree, key).await?;
-            let cell = Cell::parse(leaf.get(key).unwrap_or_default())?;
+            let cell = Cell::parse_head(leaf.get(key).unwrap_or_default())?;
             if cell.refers_to(id) {
                 return Ok(Some(false));
             } else if has_ended {

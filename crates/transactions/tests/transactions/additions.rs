@@ -1,5 +1,7 @@
 //! Additions to one hot row (rules 25 and 26), and what may befall them.
 
+mod sheets;
+
 use baton_host::sleep;
 use baton_simhost::{heal_network, times_reached};
 use baton_transactions::*;
@@ -94,9 +96,11 @@ async fn hot_row(cluster: &Cluster) -> Parties {
     Parties { holder, sender, third }
 }
 
+fn config() -> Config {
+    Config { placement_period: millis(100), cached_verdicts: 4096, ..Config::tiny() }
+}
+
 fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
-    let config =
-        || Config { placement_period: millis(100), cached_verdicts: 4096, ..Config::tiny() };
     catches_in(2048, config, bugs, story);
 }
 
@@ -169,6 +173,20 @@ fn an_addition_waits_for_a_shared_lock_and_finds_its_row_gone() {
         assert_eq!(third.delete(HOT).await, WRITTEN);
         third.commit().await.unwrap();
         assert_eq!(adding.await, Ok(Err(Refusal::Absent)));
+    });
+}
+
+#[test]
+fn an_addition_that_meets_a_lock_with_no_line_leaves_the_leaf_at_its_home() {
+    catches(&["addition-with-no-line-fetches"], async |cluster| {
+        let Parties { holder, sender, .. } = hot_row(&cluster).await;
+        assert_eq!(holder.double().await, WRITTEN);
+        let cache = &cluster.nodes.iter().find(|it| it.machine == holder.machine).unwrap().cache;
+        let before = cache.statistics().blocks_sent;
+        let adding = sender.offer(1, None).blocks().await;
+        holder.commit().await.unwrap();
+        assert_eq!((adding.await, cache.statistics().blocks_sent), (DONE, before));
+        assert_eq!(sender.balance().await, 201);
     });
 }
 
@@ -350,20 +368,22 @@ fn a_dead_senders_addition_counts_only_if_it_has_committed() {
     });
 }
 
+async fn crowd_pays(cluster: &Cluster) {
+    let Parties { holder, sender, .. } = hot_row(cluster).await;
+    let pay = async |node| {
+        let client = cluster.client(node).await;
+        for _ in 0..5 {
+            client.pay_in(1).await;
+        }
+    };
+    join_all((0..300).map(pay)).await;
+    assert!(times_reached("addition: its post waits for room") > 100);
+    assert_eq!((holder.balance().await, sender.statistics().refused_posts), (1600, 0));
+}
+
 #[test]
-fn more_additions_than_a_cell_holds_wait_for_room_and_take_no_lock() {
-    catches(&[], async |cluster| {
-        let Parties { holder, sender, .. } = hot_row(&cluster).await;
-        let pay = async |node| {
-            let client = cluster.client(node).await;
-            for _ in 0..5 {
-                client.pay_in(1).await;
-            }
-        };
-        join_all((0..300).map(pay)).await;
-        assert!(times_reached("addition: its post waits for room") > 100);
-        assert_eq!((holder.balance().await, sender.statistics().refused_posts), (1600, 0));
-    });
+fn more_additions_than_a_cell_holds_take_no_lock() {
+    catches(&[], async |cluster| crowd_pays(&cluster).await);
 }
 
 #[test]

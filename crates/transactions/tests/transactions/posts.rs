@@ -62,6 +62,33 @@ fn a_right_edge_stays_with_its_holder_which_also_stamps_it() {
     });
 }
 
+/// The younger could be waiting for one of the older's leaves in turn.
+#[test]
+fn a_pipelines_post_does_not_wait_for_a_leaf_that_a_younger_one_keeps() {
+    catches(&["post-is-as-old-as-its-arrival"], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        let gather = |client: &Client, at: u32| {
+            let (transaction, tree) = (client.transaction(), client.tree);
+            client.call(async move |connection| {
+                transaction.set_course(true, []);
+                connection.gather(transaction.statement().prefetch(tree, &key(at), true)).await;
+            })
+        };
+        let let_time_pass = async || {
+            assert_eq!(holder.set(300, 0).await, WRITTEN);
+            holder.commit().await.unwrap();
+            sleep(millis(60)).await;
+        };
+        gather(&sender, 1).await;
+        let_time_pass().await;
+        gather(&third, NEW + 1).await;
+        let_time_pass().await;
+        let posts = sender.statistics().posts;
+        assert_eq!(timeout(millis(30), sender.insert(NEW, 1)).await.ok(), Some(DONE));
+        assert_eq!(sender.statistics().posts, posts + 1);
+    });
+}
+
 #[test]
 fn a_posted_insert_is_seen_by_its_sender_alone_and_keeps_its_key() {
     catches(&["rule-24-insert-posted-over-a-cell"], async |cluster| {

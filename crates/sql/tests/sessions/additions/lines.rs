@@ -137,12 +137,17 @@ fn a_line_of_additions_moves_as_fast_as_they_come() {
     assert!(waits[0] < Duration::from_secs(2) && waits[1] > Duration::from_secs(2), "{waits:?}");
 }
 
-#[baton_bugs::open_bug("locker-delays-a-line-of-additions", "an addition has waited")]
 #[test]
 fn it_does_so_with_any_seed() {
-    for seed in 2..60 {
+    let run = |seed| {
         let config = Config { network_delay: Delay::micros(4000, 12_000), ..Config::new(seed) };
-        let wait = baton_simhost::run_with(config, longest_wait_beside_a_locker()).output;
-        assert!(wait < Duration::from_secs(2), "an addition has waited {wait:?}");
+        (baton_simhost::run_with(config, longest_wait_beside_a_locker()).output, seed)
+    };
+    for seeds in Vec::from_iter(2..60).chunks(10) {
+        let (wait, seed) = std::thread::scope(|scope| {
+            let runs = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || run(seed))));
+            runs.into_iter().map(|it| it.join().unwrap()).max().unwrap()
+        });
+        assert!(wait < Duration::from_secs(2), "an addition has waited {wait:?}, with seed {seed}");
     }
 }

@@ -214,13 +214,12 @@ fn a_crowd_that_fills_a_cell_can_add_to_it_again() {
 
 #[test]
 fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
-    catches("first-additions-fill-their-cell", async |stage| {
-        crowd_adds_again(stage, "SAVEPOINT s", 1).await;
+    catches("first-additions-fill-their-cell", async |_| {
+        crowd_adds_again(Stage::without_sheets().await, "SAVEPOINT s", 1).await;
     });
-    story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 4).await);
+    story(async |_| crowd_adds_again(Stage::without_sheets().await, "SAVEPOINT s", 4).await);
 }
 
-#[baton_bugs::open_bug("second-additions-wait-for-room", "40P01")]
 #[test]
 fn a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints() {
     story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 20).await);
@@ -228,7 +227,7 @@ fn a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints() {
 
 #[test]
 fn a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock() {
-    catches("line-lets-additions-pass-a-locker", async |mut stage| {
+    let crowd_meets_a_locker = async |mut stage: Stage| {
         let (sessions, credit) =
             (stage.blocks::<500>().await, &update("wide = wide + 1, rough = 1"));
         let (made, is_over) = (RefCell::new(Vec::new()), Cell::new(false));
@@ -252,12 +251,17 @@ fn a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock() {
             is_over.set(true);
         };
         futures::join!(futures::future::join_all(crowd), locking);
+    };
+    catches("line-lets-additions-pass-a-locker", async move |_| {
+        crowd_meets_a_locker(Stage::without_sheets().await).await
     });
+    story(crowd_meets_a_locker);
 }
 
 #[test]
 fn a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving() {
-    story(async |mut stage| {
+    story(async |_| {
+        let mut stage = Stage::without_sheets().await;
         let (sessions, credit) =
             (stage.blocks::<600>().await, &update("wide = wide + 1, rough = 1"));
         let payments = Vec::from(sessions).into_iter().zip(0..).map(async |(mut session, turn)| {

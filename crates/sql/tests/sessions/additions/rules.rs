@@ -40,9 +40,9 @@ fn the_check_names_a_row_outside_its_partition_and_an_update_moves_it() {
     });
 }
 
-/// A crowd fills a cell with additions that each set four other columns. Every eighth commits last.
-async fn commit_a_crowd_of_settings() {
-    let mut stage = Stage::new().await;
+/// A crowd of up to 600 fills a cell with additions that each set four other columns. Every eighth commits last.
+async fn commit_a_crowd_of_settings(stage: impl Future<Output = Stage>) -> usize {
+    let mut stage = stage.await;
     let flags = String::from_iter((0..200).map(|flag| format!(", f{flag} int DEFAULT 0")));
     // A new database's timestamps take less room than any other's.
     let schema = format!(
@@ -52,7 +52,7 @@ async fn commit_a_crowd_of_settings() {
     );
     stage.keeper.run(&schema).await;
     let mut crowd = Vec::new();
-    loop {
+    while crowd.len() < 600 {
         let mut payer = stage.nodes[0].connect().await;
         let flags =
             String::from_iter((0..4).map(|n| format!(", f{} = 0", (4 * crowd.len() + n) % 200)));
@@ -60,7 +60,10 @@ async fn commit_a_crowd_of_settings() {
         let add = format!("UPDATE flagged SET balance = balance + 1{flags} WHERE id = 1");
         match &*payer.ask(&add).await {
             "UPDATE 1" => crowd.push((crowd.len() % 8 == 0, payer)),
-            refusal => break assert_eq!(refusal, "ERROR:  55P03"),
+            refusal => {
+                assert_eq!(refusal, "ERROR:  55P03");
+                break;
+            }
         }
     }
     crowd.sort_by_key(|&(is_late, _)| is_late);
@@ -69,16 +72,19 @@ async fn commit_a_crowd_of_settings() {
     }
     let locked = stage.keeper.ask("SELECT balance FROM flagged WHERE id = 1 FOR UPDATE").await;
     assert_eq!(locked, format!("{}, SELECT 1", crowd.len()));
+    crowd.len()
 }
 
 #[test]
 fn a_cell_full_of_settings_is_folded_whatever_the_order_of_their_commits() {
-    baton_simhost::run(1, commit_a_crowd_of_settings());
+    assert!(with_bug(None, commit_a_crowd_of_settings(Stage::without_sheets())) < 600);
+    assert_eq!(with_bug(None, commit_a_crowd_of_settings(Stage::new())), 600);
 }
 
 #[test]
 fn so_is_one_that_was_stored_with_no_room_for_their_winners() {
-    with_bug(Some("settings-admitted-without-room"), commit_a_crowd_of_settings());
+    let bug = Some("settings-admitted-without-room");
+    assert!(with_bug(bug, commit_a_crowd_of_settings(Stage::without_sheets())) < 600);
 }
 
 #[test]

@@ -135,6 +135,8 @@ fn a_credit_does_not_wait_for_a_debit_that_its_own_transaction_has_covered() {
 #[test]
 fn a_cell_full_of_additions_has_room_for_every_nodes_key_checks() {
     baton_simhost::run(1, async {
+        // From level 4, it would take tens of thousands to fill it.
+        baton_simhost::Machine::current().set_releases_ahead(-1);
         let cluster = Cluster::new();
         let nodes = futures::future::join_all((1..=9).map(|id| cluster.start_node(id))).await;
         let (mut batch, mut crowd, add) =

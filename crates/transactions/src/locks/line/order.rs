@@ -251,6 +251,8 @@ impl Order {
             (self.run, self.window) = (None, 1);
         }
         self.leader = match self.leader {
+            // Additions are posted, and so gain nothing by being near their line.
+            same if taker.mode == Mode::ADDITION => same,
             (life, lead) if life == place.life() => (life, self.enough_lead().min(lead + 1)),
             (_, 0) => (place.life(), 1),
             (life, lead) => (life, lead - 1),

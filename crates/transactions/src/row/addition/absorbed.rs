@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_tree::Tree;
 
+use super::Pending;
 use crate::row::cell::{Cell, Step};
 use crate::spans::Key;
 use crate::{Result, Xid};
@@ -19,7 +20,7 @@ impl Absorbed {
     pub fn note(&mut self, (tree, key): (Tree, &[u8]), step: Step, cell: &Cell<'_>) {
         let encoded = self.0.entry((tree, key.into(), step)).or_default();
         Cell {
-            additions: cell.additions.clone(),
+            additions: cell.additions.iter().map(|it| Pending { line: None, ..*it }).collect(),
             winners: cell.winners.clone(),
             ..Cell::default()
         }
@@ -40,7 +41,7 @@ impl Absorbed {
         }
         let mut later = self.0.range((tree, key.into(), step)..=(tree, key.into(), Step(u64::MAX)));
         let Some((_, additions)) = later.next() else { return Ok(None) };
-        let (mut cell, mut encoded) = (Cell::parse(stored)?, Vec::new());
+        let (mut cell, mut encoded) = (Cell::parse_head(stored)?, Vec::new());
         let Cell { additions, winners, .. } = Cell::parse(additions)?;
         let own: Xid = additions[0].xid;
         // Otherwise they have been rolled back, or the reader's copy of the leaf is older.

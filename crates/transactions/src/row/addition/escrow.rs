@@ -31,12 +31,17 @@ impl Range {
         Self { low: self.low.saturating_add(by), high: self.high.saturating_add(by) }
     }
 
+    /// The sums of one value from each.
+    pub fn plus(self, other: Self) -> Self {
+        Self { low: self.low.saturating_add(other.low), high: self.high.saturating_add(other.high) }
+    }
+
     pub fn covers(self, other: Self) -> bool {
         self.low <= other.low && other.high <= self.high
     }
 
     /// Its values, each with `amount` added or not.
-    fn widened(self, amount: i128) -> Self {
+    pub fn widened(self, amount: i128) -> Self {
         let moved = self.shifted(amount);
         Self { low: self.low.min(moved.low), high: self.high.max(moved.high) }
     }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use baton_fields::{ABSENT_FIELD, VERSION, take_field};
 use baton_model::Level;
 
+use super::sheet::Digest;
 use super::{Addition, terms};
 use crate::row::cell::{Body, Cell};
 
@@ -89,10 +90,12 @@ impl Cell<'_> {
     }
 
     /// The longest that the newest version's recipe can become by the pending additions.
-    pub(super) fn longest_recipe(&self) -> usize {
+    pub(super) fn longest_recipe(&self, unread: &Digest) -> usize {
         let Some(Body::Recipe(recipe)) = self.versions.first().map(|it| &it.body) else { return 0 };
         let mut longest = BTreeMap::new();
-        for (column, len) in self.additions.iter().flat_map(|it| terms::lengths(it.terms)) {
+        let lengths = self.additions.iter().flat_map(|it| terms::lengths(it.terms));
+        for (column, len) in lengths.chain(unread.columns.iter().map(|it| (it.number, it.longest)))
+        {
             let so_far = longest.entry(column).or_insert(NUMBER_LEN);
             *so_far = len.max(*so_far);
         }

@@ -4,8 +4,9 @@
 //! row, where that moment never comes, a few at a time. That asks nobody, so no slow node can keep the
 //! others' additions in the cell (journal/folding.md).
 //!
-//! An ending can be lost, or go to a node that lacks the leaf. So a full cell, or one that is not at
-//! its home, is folded in *rounds*, each of which first asks about the additions that it finds.
+//! An ending can be lost, or go to a node that lacks the leaf. So a cell that is not at its home is folded in
+//! *rounds*, each of which first asks about the additions that it finds. So is one with sheets now and then, and a full one
+//! if no sheet can make room.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,18 +16,26 @@ use baton_host::{Instant, rare};
 use baton_model::{BlockId, HashMap};
 use baton_tree::Tree;
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::overflow::Fetcher;
+use super::sheet::{self, Mention};
 use super::store::Lack;
-use crate::Result;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::database::NodeState;
 use crate::row::cell::Cell;
 use crate::spans::Key;
 use crate::watched::Watched;
+use crate::{Result, Xid};
 
 /// A fold logs much of the cell, so it waits for this many additions to have ended.
 const WORTH_A_FOLD: usize = 16;
+/// It also takes a look at every addition. So however many a row has, it gets about this many folds while they all end.
+const FOLDS_PER_TURNOVER: usize = 16;
+/// A cell with sheets gets a round this long after a fold, for the additions whose endings were lost or forgotten.
+const ROUND_AFTER: Duration = Duration::from_millis(500);
+/// So many posts at the head of the line try a full cell again. One alone would let them in no faster than it is woken.
+const FRONT_OF_LINE: usize = 32;
 /// A full cell that has made no room for this long may be waiting for those who wait for it.
 const STALLED_AFTER: Duration = Duration::from_millis(250);
 const REST_AFTER_NO_GAIN: Duration = Duration::from_millis(2);
@@ -37,13 +46,22 @@ pub struct Folders(Mutex<HashMap<(Tree, Key), Weak<Folder>>>);
 
 pub struct Folder {
     rounds: Watched<Rounds>,
-    line: Arc<tokio::sync::Mutex<()>>,
+    line: Arc<Semaphore>,
+}
+
+/// A wait for room in a cell.
+pub struct Room {
+    folder: Arc<Folder>,
+    /// The rounds that had finished when the room was asked for.
+    seen: u64,
 }
 
 #[derive(Default)]
 struct Rounds {
     is_wanted: bool,
     is_running: bool,
+    is_planned: bool,
+    is_writing_a_sheet: bool,
     finished: u64,
     last_gain: Instant,
     is_stalled: bool,
@@ -52,6 +70,17 @@ struct Rounds {
 impl Folders {
     fn find(&self, tree: Tree, key: &[u8]) -> Option<Arc<Folder>> {
         self.0.lock().get(&(tree, key.into()))?.upgrade()
+    }
+
+    fn of(&self, row: &(Tree, Key)) -> Arc<Folder> {
+        let mut folders = self.0.lock();
+        folders.get(row).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let rounds = Watched::new(Rounds { last_gain: baton_host::now(), ..Rounds::default() });
+            let folder = Arc::new(Folder { rounds, line: Semaphore::new(FRONT_OF_LINE).into() });
+            folders.retain(|_, folder| folder.strong_count() > 0);
+            folders.insert(row.clone(), Arc::downgrade(&folder));
+            folder
+        })
     }
 }
 
@@ -64,32 +93,49 @@ impl Folder {
             rounds.is_stalled = rounds.last_gain.elapsed() > STALLED_AFTER;
         });
     }
+}
 
-    /// Waits for the end of a round. False if the cell has stalled, and the caller must instead wait for
+impl Room {
+    /// Waits for a new sheet, or the end of a round. False if the cell has stalled, and the caller must instead wait for
     /// one of its transactions, where the search for deadlocks can see that.
     pub async fn await_round(&self) -> bool {
-        let seen = self.rounds.lock().finished;
         let is_over =
-            |it: &mut Rounds| (it.is_stalled || it.finished > seen).then_some(!it.is_stalled);
-        self.rounds.until(is_over).await
+            |it: &mut Rounds| (it.is_stalled || it.finished > self.seen).then_some(!it.is_stalled);
+        self.folder.rounds.until(is_over).await
     }
 
-    /// Only the first in line tries the cell again, so a crowd costs nobody any work.
-    pub async fn join_line(&self) -> OwnedMutexGuard<()> {
-        self.line.clone().lock_owned().await
+    /// Only the first in line try the cell again, so a crowd costs nobody any work.
+    pub async fn join_line(&self) -> OwnedSemaphorePermit {
+        self.folder.line.clone().acquire_owned().await.expect("it is never closed")
     }
 }
 
+/// Says yes for one in so many transactions.
+fn is_one_in(count: usize, xid: Xid) -> bool {
+    (xid.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).is_multiple_of(count as u64)
+}
+
 impl NodeState {
-    /// Call it when one of a row's additions has ended. `leaf` is where the row was.
-    pub fn fold_if_due(self: &Arc<Self>, tree: Tree, key: &[u8], leaf: Option<BlockId>) {
+    /// Call it when one of a row's additions, that of `xid`, has ended. `leaf` is where the row was.
+    pub fn fold_if_due(self: &Arc<Self>, tree: Tree, key: &[u8], xid: Xid, leaf: Option<BlockId>) {
         let needs_round = || -> Result<bool> {
             let Some(mut leaf) = leaf.and_then(|id| self.forest().try_write(tree, id, key)) else {
                 return Ok(true);
             };
+            let stored = leaf.get(key).unwrap_or_default();
+            if sheet::count(stored) > 0 {
+                let head = Cell::parse_head(stored)?;
+                let listed: usize = head.unread.iter().map(Mention::pending).sum();
+                let endings = (head.additions.len() + listed).div_ceil(FOLDS_PER_TURNOVER);
+                if !is_one_in(endings, xid) {
+                    return Ok(false);
+                }
+                self.fold_later(tree, key);
+            }
+            let Some(sheets) = self.sheets.of(stored)? else { return Ok(true) };
             let standing = |xid| self.standing(xid, LATEST);
             let (mut ended, mut unknown, mut open) = (0, 0, 0);
-            for addition in Cell::parse(leaf.get(key).unwrap_or_default())?.additions.iter().rev() {
+            for addition in Cell::parse_with(stored, &sheets)?.additions.iter().rev() {
                 *match standing(addition.xid) {
                     Standing::Unknown => &mut unknown,
                     Standing::Open | Standing::Queued(..) => &mut open,
@@ -101,7 +147,7 @@ impl NodeState {
                 }
             }
             if ended == WORTH_A_FOLD || unknown + open == 0 {
-                let lack = self.fold((tree, key), &mut leaf, standing)?;
+                let lack = self.fold((tree, key), &mut leaf, &sheets, standing)?;
                 drop(leaf);
                 if ended == WORTH_A_FOLD {
                     self.folders.find(tree, key).inspect(|folder| folder.end_round(true));
@@ -116,30 +162,53 @@ impl NodeState {
         }
     }
 
-    /// Sees to it that a round begins after this call.
-    pub fn fold_soon(self: &Arc<Self>, tree: Tree, key: &[u8]) -> Arc<Folder> {
+    /// Call it when a cell is full. A new sheet waits for nobody, so that is tried first.
+    pub fn ask_for_room(self: &Arc<Self>, tree: Tree, key: &[u8]) -> Room {
         let row = (tree, Key::from(key));
-        let folder = {
-            let mut folders = self.folders.0.lock();
-            folders.get(&row).and_then(Weak::upgrade).unwrap_or_else(|| {
-                let rounds =
-                    Watched::new(Rounds { last_gain: baton_host::now(), ..Rounds::default() });
-                let folder = Arc::new(Folder { rounds, line: Arc::default() });
-                folders.retain(|_, folder| folder.strong_count() > 0);
-                folders.insert(row.clone(), Arc::downgrade(&folder));
-                folder
-            })
-        };
+        let folder = self.folders.of(&row);
+        let (may_write, mut rounds) = (self.may_write_sheets(), folder.rounds.lock());
+        let seen = rounds.finished;
+        let starts = may_write && !std::mem::replace(&mut rounds.is_writing_a_sheet, true);
+        drop(rounds);
+        if starts {
+            let (node, folder) = (self.clone(), folder.clone());
+            self.life.spawn(async move {
+                // A round can do without the room on disk, and meets any other error itself.
+                let has_gained = node.write_sheet((row.0, &row.1)).await.unwrap_or(false);
+                folder.rounds.lock().is_writing_a_sheet = false;
+                if has_gained { folder.end_round(true) } else { node.fold_soon(row.0, &row.1) }
+            });
+        } else if !may_write {
+            self.fold_soon(tree, key);
+        }
+        Room { folder, seen }
+    }
+
+    fn fold_later(self: &Arc<Self>, tree: Tree, key: &[u8]) {
+        let row = (tree, Key::from(key));
+        let (node, folder) = (self.clone(), self.folders.of(&row));
+        if !std::mem::replace(&mut folder.rounds.lock().is_planned, true) {
+            self.life.spawn(async move {
+                baton_host::sleep(ROUND_AFTER).await;
+                folder.rounds.lock().is_planned = false;
+                node.fold_soon(row.0, &row.1);
+            });
+        }
+    }
+
+    /// Sees to it that a round begins after this call.
+    pub fn fold_soon(self: &Arc<Self>, tree: Tree, key: &[u8]) {
+        let row = (tree, Key::from(key));
+        let folder = self.folders.of(&row);
         let was_running = {
             let mut rounds = folder.rounds.lock();
             rounds.is_wanted = true;
             std::mem::replace(&mut rounds.is_running, true)
         };
         if !was_running {
-            let (node, folder) = (self.clone(), folder.clone());
+            let node = self.clone();
             self.life.spawn(async move { node.run_rounds(&folder, row.0, &row.1).await });
         }
-        folder
     }
 
     async fn run_rounds(&self, folder: &Folder, tree: Tree, key: &[u8]) {
@@ -162,9 +231,12 @@ impl NodeState {
     async fn fold_round(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         self.counters.fold_rounds.add_one();
         let (forest, mut knowledge) = (self.forest(), Knowledge::new(LATEST));
-        let adders = {
-            let leaf = forest.read(tree, key).await?;
-            Vec::from_iter(Cell::parse(leaf.get(key).unwrap_or_default())?.adders())
+        let mut fetcher = Fetcher::default();
+        let adders = loop {
+            let stored = forest.read(tree, key).await?.get(key).unwrap_or_default().to_vec();
+            if let Some(sheets) = fetcher.read(self, tree, &stored).await? {
+                break Vec::from_iter(Cell::parse_with(&stored, &sheets)?.adders());
+            }
         };
         adders.iter().for_each(|&xid| _ = knowledge.look(self, None, xid));
         knowledge.learn(self).await?;
@@ -178,8 +250,8 @@ impl NodeState {
         rare!("addition: a round folds it");
         self.cache.pace(&Tally::begun(), forest.limits().cell).await?;
         loop {
-            let mut leaf = forest.write_as(tree, key, Seniority::BLOCKER).await?;
-            let lack = self.fold((tree, key), &mut leaf, &mut standing)?;
+            let (mut leaf, sheets) = self.pin_with_sheets((tree, key), Seniority::BLOCKER).await?;
+            let lack = self.fold((tree, key), &mut leaf, &sheets, &mut standing)?;
             drop(leaf);
             match lack {
                 None => return Ok(true),

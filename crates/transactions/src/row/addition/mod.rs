@@ -9,14 +9,16 @@
 //!   version of any that have committed, whatever is still pending, and stamps it with the latest commit
 //!   in it. Each earlier one leaves a *slip*, for the snapshots that see it but not that version.
 //!
-//! This file, `terms` and `escrow` are functions of a cell, and know no node. `store` puts their results
-//! in a leaf, and `folding` decides when to fold.
+//! This file, `terms`, `escrow` and `sheet` are functions of a cell, and know no node. `store` puts their results
+//! in a leaf, `overflow` keeps what that has no room for, and `folding` decides when to fold.
 
 pub mod absorbed;
 mod escrow;
 pub mod excerpt;
 pub mod folding;
+pub mod overflow;
 pub mod settings;
+pub mod sheet;
 pub mod store;
 mod terms;
 
@@ -28,8 +30,9 @@ use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use self::escrow::Stake;
+use self::escrow::{Range, Stake};
 use self::settings::Winner;
+use self::sheet::{Digest, Line};
 pub use self::terms::{Addition, Moment, Side};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::locks::mode::Mode;
@@ -60,12 +63,14 @@ pub struct Pending<'a> {
     /// Zero unless it has [settings].
     pub turn: u64,
     terms: &'a [u8],
+    /// `None` unless it lies in a [sheet].
+    pub line: Line<'a>,
 }
 
 impl<'a> Pending<'a> {
     pub fn parse(turn: u64, input: &mut Input<'a>) -> Option<Self> {
         let xid = Xid::from_parts(input.number()?, input.number()?)?;
-        Some(Self { xid, step: Step(input.number()?), turn, terms: input.bytes()? })
+        Some(Self { xid, step: Step(input.number()?), turn, terms: input.bytes()?, line: None })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -167,10 +172,14 @@ impl<'c> Cell<'c> {
     }
 
     /// Makes the addition, or changes nothing. To repeat it does nothing more. No lock may be in its way.
+    ///
+    /// `unread` is the digest of any unread sheets, which must have nothing of this transaction's. Beside those,
+    /// a refusal only says that the digest can't tell.
     pub fn admit(
         &mut self,
         (xid, step): (Xid, Step),
         addition: &'c Addition,
+        unread: &Digest,
         mut standing: impl FnMut(Xid) -> Standing,
     ) -> Result<(), Refusal> {
         let is_made = |it: &Pending<'_>| (it.xid, it.step) == (xid, step);
@@ -185,15 +194,16 @@ impl<'c> Cell<'c> {
         let mut turn = 0;
         for (column, _) in terms::settings(&addition.stored) {
             self.base().and_then(|row| find_field(row, column)).ok_or(Refusal::Unfit)?;
-            turn = self.next_turn();
+            turn = self.next_turn(unread);
         }
-        if let Some(other) = self.clash(&addition.stored) {
+        if let Some(other) = self.clash(&addition.stored, unread) {
             return Err(if other == xid { Refusal::Unfit } else { Refusal::DependsOn(other) });
         }
-        self.additions.insert(0, Pending { xid, step, turn, terms: &addition.stored });
+        self.additions.insert(0, Pending { xid, step, turn, terms: &addition.stored, line: None });
         let refusals = terms::amounts(&addition.stored).filter_map(|term| {
             let has_committed = |xid| standing(xid).is_committed();
-            let verdict = term.and_then(|term| self.check_bounds(addition, term, has_committed));
+            let verdict =
+                term.and_then(|term| self.check_bounds(addition, term, unread, has_committed));
             verdict.map_or(Some(Refusal::Unfit), Result::err)
         });
         let Some(refusal) = refusals.max() else { return Ok(()) };
@@ -231,7 +241,7 @@ impl<'c> Cell<'c> {
         let own = self.additions.iter().enumerate().filter(|it| it.1.xid == xid);
         let (newer, older, terms) =
             own.clone().zip(own.skip(1)).find_map(|((newer, new), (older, old))| {
-                (!boundaries.separate(old.step, new.step)).then_some(())?;
+                (new.line.is_none() && !boundaries.separate(old.step, new.step)).then_some(())?;
                 Some((newer, older, terms::joined(self.base()?, [old.terms, new.terms], next)?))
             })?;
         let (mut additions, mut encoded) = (self.additions.clone(), Vec::new());
@@ -246,6 +256,7 @@ impl<'c> Cell<'c> {
         &self,
         newest: &Addition,
         (column, amount): (usize, Exact),
+        unread: &Digest,
         has_committed: impl FnMut(Xid) -> bool,
     ) -> Option<Result<(), Refusal>> {
         let (balance, field) = terms::balance(self.base()?, column, amount)?;
@@ -257,25 +268,35 @@ impl<'c> Cell<'c> {
         let (amount, shared) = terms::effect(&newest.shared, column, stakes[0].amount)?;
         stakes[0].needs = stakes[0].needs.and(shared).and(field.shifted(-amount));
         // Any of them may be folded without the rest, even without one that has committed before it.
-        let fits =
-            field.covers(escrow::reach(balance, &stakes)).then_some(()).ok_or(Refusal::Unfit);
+        let reach = escrow::reach(balance, &stakes);
+        if !self.unread.is_empty() && !planted!("rule-25-sheets-not-counted") {
+            let (rest, own) = (unread.column(column), stakes.iter().map(|it| it.needs));
+            let needs = own.fold(field.and(rest.needs), Range::and);
+            return needs.covers(reach.plus(rest.sway)).then_some(Ok(()));
+        }
+        let fits = field.covers(reach).then_some(()).ok_or(Refusal::Unfit);
         Some(escrow::judge(balance, &stakes, has_committed).and(fits))
     }
 
     /// Makes one version of the additions that are known to have committed, or of as many as keep the
-    /// history to about `room` bytes.
+    /// history to about `room` bytes. No room is kept for the winners of those in sheets, which may take `spare` bytes.
     pub fn fold(
         &mut self,
         mut standing: impl FnMut(Xid) -> Standing,
-        room: usize,
+        (room, mut spare): (usize, usize),
         litter: &mut Litter,
     ) -> Result<()> {
         let (mut folded, mut used) = (SmallVec::<[Slip<'c>; 2]>::new(), self.history_len());
         // The oldest go first. They leave no winners, so a cell whose additions have all ended only shrinks.
         self.additions.reverse();
-        self.additions.retain(|addition| {
+        let mut has_passed_a_setting = false;
+        let mut stays = |addition: &Pending<'c>, has_passed_a_setting: bool| {
+            let may_win = has_passed_a_setting && addition.line.is_some();
+            let winners = if may_win { addition.room_for_winners() } else { 0 };
+            if used >= room && !folded.is_empty() || winners > spare {
+                return true;
+            }
             let at = match standing(addition.xid) {
-                _ if used >= room && !folded.is_empty() => return true,
                 Standing::Committed(at) => at,
                 Standing::CommittedBy(bound) => {
                     litter.pruned = litter.pruned.max(bound);
@@ -284,9 +305,14 @@ impl<'c> Cell<'c> {
                 _ => return true,
             };
             let slip = Slip { at, until: at, turn: addition.turn, terms: addition.terms };
-            used += slip.size();
+            (used, spare) = (used + slip.size(), spare - winners);
             folded.push(slip);
             false
+        };
+        self.additions.retain(|addition| {
+            let stays = stays(addition, has_passed_a_setting);
+            has_passed_a_setting |= stays && addition.turn > 0;
+            stays
         });
         self.additions.reverse();
         let Some(latest) = folded.iter().map(|slip| slip.at).max() else { return Ok(()) };

@@ -6,9 +6,12 @@
 //! So an addition with settings has a *turn*, which is above all that its cell had then. When it is folded
 //! ahead of an earlier one, it leaves a [`Winner`] to keep that one from overwriting it.
 
+use std::collections::BTreeMap;
+
 use baton_host::planted;
 use baton_model::Timestamp;
 
+use super::sheet::Digest;
 use super::{Pending, add_terms, terms};
 use crate::row::cell::Cell;
 use crate::row::fields::{Input, put_number};
@@ -46,26 +49,45 @@ impl Winner {
     }
 }
 
+impl Pending<'_> {
+    pub(super) fn room_for_winners(&self) -> usize {
+        WINNER_LEN * terms::settings(self.terms).count()
+    }
+}
+
 impl Cell<'_> {
-    pub(super) fn next_turn(&self) -> u64 {
+    pub(super) fn next_turn(&self, unread: &Digest) -> u64 {
         let turns =
             self.additions.iter().map(|it| it.turn).chain(self.winners.iter().map(|it| it.turn));
-        1 + turns.max().unwrap_or(0)
+        1 + turns.fold(unread.last_turn, u64::max)
     }
 
     /// How much longer its pending settings can make it when they are folded, in any order. Each may
-    /// lengthen the row and leave a winner.
-    pub(super) fn growth_by_settings(&self) -> usize {
+    /// lengthen the row and leave a winner, but one in a sheet waits for the room that its winner needs.
+    pub(super) fn growth_by_settings(&self, unread: &Digest) -> usize {
         let growth = |it: &Pending<'_>| {
             let folded = terms::settings(it.terms).map(|(_, term)| term.len() + WINNER_LEN);
             folded.sum::<usize>().saturating_sub(PENDING_LEN + it.terms.len())
         };
         let counts = |it: &&Pending<'_>| it.turn > 0 && !planted!("settings-admitted-without-room");
-        self.additions.iter().filter(counts).map(growth).sum()
+        let own = self.additions.iter().take_while(|it| it.line.is_none());
+        own.filter(counts).map(growth).sum::<usize>() + self.growth_by_sheets(unread)
+    }
+
+    /// How much longer the settings in its sheets can make the row. They leave no room behind when they are folded.
+    pub fn growth_by_sheets(&self, unread: &Digest) -> usize {
+        let set = unread.columns.iter().filter(|it| it.is_set);
+        let mut longest = BTreeMap::from_iter(set.map(|it| (it.number, it.longest)));
+        let listed = self.additions.iter().filter(|it| it.turn > 0 && it.line.is_some());
+        for (column, term) in listed.flat_map(|it| terms::settings(it.terms)) {
+            let so_far = longest.entry(column).or_default();
+            *so_far = term.len().max(*so_far);
+        }
+        longest.values().sum()
     }
 
     /// A transaction that adds to a column which these terms set, or the other way round.
-    pub(super) fn clash(&self, new: &[u8]) -> Option<Xid> {
+    pub(super) fn clash(&self, new: &[u8], unread: &Digest) -> Option<Xid> {
         let added = |terms| terms::amounts(terms).flatten().map(|(column, _)| column);
         let set = |terms| terms::settings(terms).map(|(column, _)| column);
         let (adds, sets): (Columns, Columns) = (added(new).collect(), set(new).collect());
@@ -73,7 +95,10 @@ impl Cell<'_> {
             !sets.is_empty() && added(old.terms).any(|it| sets.contains(&it))
                 || old.turn > 0 && set(old.terms).any(|it| adds.contains(&it))
         });
-        clashing.map(|it| it.xid).filter(|_| !planted!("rule-25-column-set-beside-an-amount"))
+        let clashes_with_sheets = sets.iter().any(|&it| unread.column(it).is_added_to)
+            || adds.iter().any(|&it| unread.column(it).is_set);
+        let other = clashing.map(|it| it.xid).or(unread.oldest.filter(|_| clashes_with_sheets));
+        other.filter(|_| !planted!("rule-25-column-set-beside-an-amount"))
     }
 
     /// The first commit of a folded setting with a later turn.

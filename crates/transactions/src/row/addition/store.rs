@@ -2,6 +2,7 @@
 
 use baton_tree::{LeafMut, Tree};
 
+use super::sheet::{Digest, Sheets};
 use super::{Addition, Refusal};
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
@@ -18,7 +19,8 @@ const RESERVE: usize = 16;
 pub enum Admission {
     Made,
     Refused(Refusal),
-    /// The cell has no room until this transaction's addition, which is the oldest, or some other is folded.
+    /// The cell has no room until this transaction's addition, which is the oldest, or some other is folded or
+    /// moves to a sheet.
     Full(Xid),
     /// The leaf has no room for a cell of this length.
     Split(usize),
@@ -38,7 +40,7 @@ impl Cell<'_> {
         let [new, earlier @ ..] = &self.additions[..] else { return 0 };
         match earlier.iter().rev().position(|old| old.xid == new.xid) {
             _ if baton_host::planted!("first-additions-fill-their-cell") => 0,
-            Some(0) => 0,
+            Some(0) if self.unread.is_empty() => 0,
             Some(_) => reserve / 2,
             None => reserve,
         }
@@ -46,24 +48,34 @@ impl Cell<'_> {
 }
 
 impl NodeState {
-    /// See [`Cell::admit`].
+    /// See [`Cell::admit`]. It reads the cell's unread `sheets` only if their digest can't tell.
     pub fn admit<'c>(
         &self,
         (tree, key): (Tree, &[u8]),
         leaf: &mut LeafMut<'_>,
-        (cell, litter): (&mut Cell<'c>, &Litter),
+        (cell, sheets, litter): (&mut Cell<'c>, &'c Sheets, &Litter),
         by: (Xid, Step),
         addition: &'c Addition,
-        standing: impl FnMut(Xid) -> Standing,
-    ) -> Admission {
-        let before = cell.additions.len();
-        if let Err(refusal) = cell.admit(by, addition, standing) {
-            return Admission::Refused(refusal);
-        } else if cell.additions.len() > before
-            && cell.longest_recipe() > max_recipe(self.forest().limits(), key)
-        {
-            return Admission::Refused(Refusal::Unfit);
-        }
+        mut standing: impl FnMut(Xid) -> Standing,
+    ) -> Result<Admission> {
+        let (before, unread) = loop {
+            let (before, unread) = (cell.additions.len(), cell.digest(sheets));
+            let mut verdict = cell.admit(by, addition, &unread, &mut standing);
+            if cell.additions.len() > before
+                && cell.longest_recipe(&unread) > max_recipe(self.forest().limits(), key)
+            {
+                cell.additions.remove(0);
+                verdict = Err(Refusal::Unfit);
+            }
+            match verdict {
+                Ok(()) => break (before, unread),
+                Err(refusal) if cell.unread.is_empty() => return Ok(Admission::Refused(refusal)),
+                Err(_) => {
+                    baton_host::rare!("addition: a digest can't tell");
+                    cell.read_sheets(sheets)?
+                }
+            }
+        };
         // Each member needs room for a group of key-share locks.
         let max = max_len(self.forest().limits(), key, false);
         let for_locks =
@@ -73,10 +85,11 @@ impl NodeState {
         let has_grown = cell.additions.len() > before;
         let joins_since = addition.joins_since.filter(|_| has_grown).map(Step);
         cell.encode_joining(addition, joins_since, &mut encoded);
-        let oldest_other = cell.additions.iter().rfind(|it| it.xid != by.0);
-        if let Some(other) = oldest_other.filter(|_| has_grown) {
-            if encoded.len() + cell.growth_by_settings() + cell.room_to_leave(max / RESERVE) > max {
-                return Admission::Full(other.xid);
+        let oldest_other = || cell.additions.iter().map(|it| it.xid).rfind(|&it| it != by.0);
+        if let Some(other) = unread.oldest.or_else(oldest_other).filter(|_| has_grown) {
+            let kept_free = cell.growth_by_settings(&unread) + cell.room_to_leave(max / RESERVE);
+            if encoded.len() + kept_free > max {
+                return Ok(Admission::Full(other));
             }
         } else if has_grown && encoded.len() > max {
             // A spill is logged even if the cell is not stored, so only a lone adder makes one.
@@ -84,13 +97,13 @@ impl NodeState {
                 cell.encode_joining(addition, joins_since, &mut encoded);
             }
             if encoded.len() > max {
-                return Admission::Refused(Refusal::Unfit);
+                return Ok(Admission::Refused(Refusal::Unfit));
             }
         }
-        match self.store(tree, leaf, key, &encoded, litter) {
+        Ok(match self.store(tree, leaf, key, &encoded, litter) {
             true => Admission::Made,
             false => Admission::Split(encoded.len()),
-        }
+        })
     }
 
     /// See [`Cell::fold`]. It also drops the additions that have aborted.
@@ -98,16 +111,18 @@ impl NodeState {
         &self,
         (tree, key): (Tree, &[u8]),
         leaf: &mut LeafMut<'_>,
+        sheets: &Sheets,
         mut standing: impl FnMut(Xid) -> Standing,
     ) -> Result<Option<Lack>> {
         let (limits, mut encoded) = (self.forest().limits(), Vec::new());
         let max = max_len(limits, key, false);
         loop {
             let stored = leaf.get(key).unwrap_or_default().to_vec();
-            let mut cell = Cell::parse(&stored)?;
+            let mut cell = Cell::parse_with(&stored, sheets)?;
             let before = cell.additions.len();
             let mut litter = cell.tidy(&mut standing, self.horizon.get());
-            cell.fold(&mut standing, limits.cell / 2, &mut litter)?;
+            let taken = stored.len() + ROOM_TO_FOLD + cell.growth_by_settings(&Digest::default());
+            cell.fold(&mut standing, (limits.cell / 2, max.saturating_sub(taken)), &mut litter)?;
             if cell.additions.len() == before {
                 return Ok(None);
             }

@@ -1,9 +1,11 @@
 //! Additions in one cell, against a plain list of the commits.
 
 use baton_fields::{Exact, VERSION};
+use baton_tree::OverflowId;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::sheet::{Sheet, Sheets};
 use super::*;
 
 const START: i64 = 500;
@@ -24,7 +26,8 @@ fn is_admitted(balance: Exact, amount: Exact, bound: Option<(Side, Exact)>) -> b
     let mut addition = Addition::default();
     addition.add(0, amount);
     bound.inspect(|&(side, bound)| addition.require(0, Moment::After, side, bound));
-    cell_of(&[balance]).admit((Xid(1), Step(1)), &addition, |_| Standing::Open).is_ok()
+    let (by, none) = ((Xid(1), Step(1)), Digest::default());
+    cell_of(&[balance]).admit(by, &addition, &none, |_| Standing::Open).is_ok()
 }
 
 #[test]
@@ -62,8 +65,9 @@ fn a_sum_must_fit_its_field_without_an_earlier_commit_that_is_not_folded() {
     credit.add(0, 10.into());
     let (mut cell, committed) =
         (cell_of(&[i64::MAX.into()]), |_| Standing::Committed(Timestamp(2)));
-    assert_eq!(cell.admit((Xid(1), Step(1)), &debit, committed), Ok(()));
-    assert_eq!(cell.admit((Xid(2), Step(1)), &credit, committed), Err(Refusal::Unfit));
+    let none = Digest::default();
+    assert_eq!(cell.admit((Xid(1), Step(1)), &debit, &none, committed), Ok(()));
+    assert_eq!(cell.admit((Xid(2), Step(1)), &credit, &none, committed), Err(Refusal::Unfit));
 }
 
 /// The count, the balance and two set columns, as the cell has them for a snapshot.
@@ -84,11 +88,12 @@ fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
     #[test]
-    fn every_snapshot_has_the_sum_of_its_commits_whenever_they_are_folded(
-        events in vec((0..6u8, -400..400i64, any::<usize>()), 1..60),
+    fn every_snapshot_has_the_sum_of_its_commits_whenever_they_are_folded_and_wherever_they_lie(
+        events in vec((0..11u8, -400..400i64, any::<usize>()), 1..60),
     ) {
         let (mut stored, mut fates, mut clock) = (Vec::new(), Vec::<(i64, Standing)>::new(), 1);
         cell_of(&[0.into(), cents(START), 0.into(), 0.into()]).encode(&mut stored);
+        let (mut sheets, mut draft) = (Sheets::default(), None);
         for (event, amount, choice) in events {
             let (old, mut offer) = (stored.clone(), Addition::default());
             offer.add(0, 1.into());
@@ -99,19 +104,36 @@ proptest! {
                 Exact::from(amount).write(&mut field);
                 offer.set(column, &field);
             }
-            let mut cell = Cell::parse(&old).unwrap();
+            // The cell goes on changing while a sheet is being stored.
+            if let Some(listed) = draft.take_if(|_| event >= 9) {
+                let id = OverflowId::from_bytes([sheets.0.len() as u8; _]);
+                sheets.0.push(Sheet::new(id, listed).unwrap().into());
+            }
+            let mut cell = Cell::parse_with(&old, &sheets).unwrap();
             let count = fates.len();
             let standing = |xid: Xid| if xid.0 as usize == count { Standing::Open } else { fates[xid.0 as usize].1 };
             let mut litter = cell.tidy(standing, Timestamp(0));
             match event {
-                0 | 1 => {
-                    let is_in = cell.admit((Xid(count as u64), Step(1)), &offer, standing).is_ok();
+                0 | 1 | 6 | 7 => {
+                    let (by, mut head) = ((Xid(count as u64), Step(1)), Cell::parse_head(&old).unwrap());
+                    let is_in = cell.admit(by, &offer, &Digest::default(), standing).is_ok();
+                    let digest = head.digest(&sheets);
+                    if head.admit(by, &offer, &digest, standing).is_ok() && !head.unread.is_empty() {
+                        prop_assert!(is_in && head.additions[0].turn >= cell.additions[0].turn);
+                    }
                     fates.push((amount, if is_in { Standing::Open } else { Standing::Aborted }));
                 }
                 2 => {
                     let is_told = |xid: Xid| amount > 0 || choice >> xid.0 & 1 == 1;
                     let told = |xid| if is_told(xid) { standing(xid) } else { Standing::Unknown };
-                    cell.fold(told, choice % 300, &mut litter).unwrap();
+                    cell.fold(told, (choice % 300, choice % 47), &mut litter).unwrap();
+                }
+                8 => draft = cell.draft_sheet(choice % 12),
+                9 | 10 => {
+                    let mut changed = cell.clone();
+                    if sheets.0.last().is_some_and(|sheet| changed.adopt(sheet)) {
+                        cell = changed;
+                    }
                 }
                 _ => {
                     let mut open = fates.iter_mut().filter(|fate| fate.1 == Standing::Open);
@@ -121,7 +143,7 @@ proptest! {
                 }
             }
             cell.encode(&mut stored);
-            prop_assert_eq!(&Cell::parse(&stored).unwrap(), &cell);
+            prop_assert_eq!(&Cell::parse_with(&stored, &sheets).unwrap(), &cell);
             for snapshot in (1..=clock).map(Timestamp) {
                 let is_seen = |it: &&(i64, Standing)| matches!(it.1, Standing::Committed(at) if at <= snapshot);
                 let seen = fates.iter().filter(is_seen);

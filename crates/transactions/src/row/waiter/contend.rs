@@ -9,7 +9,7 @@ use crate::locks::line::order::Tempo;
 use crate::locks::mode::{Mode, Modes};
 use crate::row::cell::{Cell, Locker};
 use crate::row::fit::max_len;
-use crate::row::request::Request;
+use crate::row::request::{Expects, Request};
 use crate::row::requester::Requester;
 use crate::row::tidy::Litter;
 use crate::row::waiter::{Obstacle, Waiter};
@@ -93,6 +93,19 @@ impl<'a> Waiter<'a> {
         who.leaves().keep(who.request.tree, leaf);
         who.ignore_sharers(&cell);
         Next::Learn
+    }
+
+    /// The row has sheets that are yet to be read. A locker takes its place first, so that no more are written.
+    pub fn meet_sheets(
+        &mut self,
+        who: &mut Requester<'a>,
+        leaf: &mut LeafMut<'_>,
+        mut cell: Cell<'_>,
+    ) -> Option<Next> {
+        let Request { tree, key, mode, wait, expects, .. } = who.request;
+        let will_wait = (wait, expects) == (Wait::Block, Expects::Row) && mode.bars_additions();
+        (will_wait && !self.has_turn() && !who.transaction.may_hold(tree, key)).then_some(())?;
+        self.queue(who, leaf, &mut cell, &Litter::default())
     }
 
     /// What to wait for before the lock can be had, if anything.

@@ -28,6 +28,8 @@ use crate::{Isolation, Rivals, Wait, Xid};
 const MAX_SPINS: u8 = 8;
 /// How often a pipeline gives up its turn to fetch the leaves that have left during its wait.
 const MAX_STEPS_ASIDE: u8 = 8;
+/// One holder can refuse an addition twice: while it runs, and while it commits.
+const MAX_POSTS_WITHOUT_A_LINE: u8 = 4;
 /// A transaction that a whole line is waiting for counts as this much older in any other line.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// The same for a pipeline that holds any row. Lines form behind it while it waits, and their heads wait in turn,
@@ -68,6 +70,8 @@ pub struct Waiter<'a> {
     steps_aside: u8,
     /// How often it has had its turn and found the row taken.
     turns_in_vain: u8,
+    /// How many more it may send.
+    posts_without_a_line: u8,
     /// It has put back the sign of a locker behind it.
     has_restored_sign: bool,
     awaited: Awaited,
@@ -88,6 +92,7 @@ impl<'a> Waiter<'a> {
             spins: MAX_SPINS,
             steps_aside: 0,
             turns_in_vain: 0,
+            posts_without_a_line: MAX_POSTS_WITHOUT_A_LINE,
             has_restored_sign: false,
             awaited: Awaited::default(),
             committer: None,

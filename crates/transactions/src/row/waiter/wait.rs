@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_host::planted;
 use baton_model::waits::Cause;
 use futures::FutureExt;
 
@@ -10,7 +11,7 @@ use crate::commit::status::Inquiry;
 use crate::locks::deadlock::Party;
 use crate::locks::line::Word;
 use crate::locks::line::order::{Taker, Tempo, Turn};
-use crate::locks::mode::Mode;
+use crate::locks::mode::{Mode, Modes};
 use crate::peers::{Answer, Question};
 use crate::posts::Pass;
 use crate::posts::offer::InTurn;
@@ -24,7 +25,7 @@ const FIRST_LOOK_FOR_ROOM: Duration = Duration::from_millis(125);
 /// Its later waits outlast the deadlock timeout by this much, which is enough for a search.
 const TIME_TO_SEARCH: Duration = Duration::from_secs(1);
 
-impl Waiter<'_> {
+impl<'a> Waiter<'a> {
     pub async fn wait(&mut self, who: &mut Requester<'_>, obstacle: Obstacle) -> Result<()> {
         let (connection, since) = (who.connection(), self.since());
         match obstacle {
@@ -40,7 +41,7 @@ impl Waiter<'_> {
             }
             Obstacle::Room(xid) => {
                 // Those behind it may need no room, and the holders may be among them.
-                self.place = None;
+                (self.place, self.posts_without_a_line) = (None, 0);
                 let longest = connection.0.timeouts.get().deadlock + TIME_TO_SEARCH;
                 let patience = since.elapsed().clamp(FIRST_LOOK_FOR_ROOM, longest);
                 baton_host::timeout(patience, self.outwait(who, xid)).await.unwrap_or(Ok(()))
@@ -63,25 +64,47 @@ impl Waiter<'_> {
 
     /// Call it after a wait. Says whether it has made its addition by a post. If each node's waiters fetched the
     /// leaf instead, a line of additions would move far slower than they come (journal/convoys.md).
-    pub async fn post_in_turn(&mut self, who: &mut Requester<'_>) -> Result<bool> {
+    pub async fn post_in_turn(&mut self, who: &mut Requester<'a>) -> Result<bool> {
         while let Some(offer) = who.request.offer
-            && let Some((line, turn)) = self.place.as_ref().map(|it| it.line).zip(self.turn())
+            && let Some(pass) = self.pass(who)?
         {
-            let pass = Pass { line, has_locker: !turn.may_be_passed, mark: who.request.snapshot };
+            let Request { tree, key, .. } = who.request;
             match Box::pin(offer.post_in_turn(pass)).await? {
                 InTurn::Made => {
                     let (xid, is_dashing) = (who.transaction.xid()?, who.leaves().is_dashing());
-                    let place = self.place.take().expect("it has had a turn");
-                    place.leave_with_lock(Taker { xid, mode: Mode::ADDITION, is_dashing });
+                    let taker = Taker { xid, mode: Mode::ADDITION, is_dashing };
+                    self.place.take().into_iter().for_each(|place| place.leave_with_lock(taker));
                     return Ok(true);
                 }
                 InTurn::Behind(xid, held) => self.wait(who, Obstacle::Rival(xid, held)).await?,
-                InTurn::NotMade => break,
+                InTurn::Outside(line)
+                    if self.place.is_none() && !who.transaction.may_hold(tree, key) =>
+                {
+                    self.join(who, line, Modes::default());
+                    self.wait(who, Obstacle::Queue).await?;
+                }
+                InTurn::Outside(_) | InTurn::NotMade => break,
                 // If it has been made, a locker may be waiting for it. A new place passes that one.
-                InTurn::InDoubt => self.place = None,
+                InTurn::InDoubt => (self.place, self.posts_without_a_line) = (None, 0),
             }
         }
         Ok(false)
+    }
+
+    /// `None` if it must visit the leaf. A row needs no line for one holder, nor once its last waiter has left. But only
+    /// a line keeps one locker after another from passing, so it founds one after a few tries without.
+    fn pass(&mut self, who: &Requester<'_>) -> Result<Option<Pass>> {
+        let mark = who.request.snapshot;
+        if let Some(place) = self.place.as_ref().filter(|it| it.word() != Some(Word::Ended)) {
+            let line = place.line;
+            return Ok(place.turn().map(|it| Pass { line, has_locker: !it.may_be_passed, mark }));
+        } else if self.posts_without_a_line == 0 || planted!("addition-with-no-line-fetches") {
+            return Ok(None);
+        }
+        self.posts_without_a_line -= 1;
+        self.ended = self.place.take().map(|void| void.line).or(self.ended);
+        let line = self.ended.map_or_else(|| who.transaction.xid(), Ok)?;
+        Ok(Some(Pass { line, has_locker: false, mark }))
     }
 
     async fn prepare_to_sleep(&mut self, who: &mut Requester<'_>) -> Result<()> {
