@@ -10,6 +10,7 @@ use baton_tree::{LeafMut, Tree};
 
 use crate::gather::Gathering;
 use crate::locks::line::order::Tempo;
+use crate::spans::Key;
 use crate::{Connection, Result};
 
 const MAX_KEPT: usize = 16;
@@ -38,6 +39,8 @@ pub struct Leaves {
     kept: Vec<(Tree, Linger)>,
     /// Those of locked rows that go round the nodes. They stay while the client is heard from.
     contested: Vec<Linger>,
+    /// The keys of the reads that have arrived, where their leaves were not at hand.
+    pub to_read: Vec<(Tree, Key)>,
     /// How many prefetches for writing are waiting.
     pub fetching: usize,
     /// `None` unless the transaction is a pipeline that will commit without hearing from its client.
@@ -120,6 +123,7 @@ impl Leaves {
     pub fn finish(&mut self) {
         self.gathering = None;
         self.kept.clear();
+        self.to_read.clear();
     }
 
     pub fn forget_queues(&mut self) {

@@ -23,6 +23,7 @@ mod endings;
 mod errands;
 mod error;
 pub mod feed;
+mod foresight;
 mod gather;
 mod leaves;
 mod locks;

@@ -12,6 +12,7 @@ use crate::commit::pipeline::Snapshot;
 use crate::database::system;
 use crate::early::Attempt;
 use crate::errands::routing::Stopwatch;
+use crate::foresight::Copies;
 use crate::marks::{Aim, Seeker};
 use crate::nested::NestedSteps;
 use crate::row::cell::{Kind, Step};
@@ -55,6 +56,7 @@ struct State {
     step: Step,
     snapshot: OnceCell<Arc<Snapshot>>,
     early: Attempt,
+    copies: Copies,
     seeker: Seeker,
     /// Its snapshot is its own, and above read committed may be newer than the transaction's.
     is_fresh: bool,
@@ -118,6 +120,7 @@ impl Transaction {
             step,
             snapshot,
             early: Attempt::default(),
+            copies: Copies::default(),
             seeker,
             is_fresh,
             has_met_newer,
@@ -256,7 +259,7 @@ impl Statement {
                 let viewpoint = Viewpoint { as_of, before: self.0.step };
                 return Ok(Reader::early(self.transaction(), viewpoint));
             }
-            _ => Viewpoint { as_of: self.snapshot().await?, before: self.0.step },
+            _ => Viewpoint { as_of: self.snapshot_for_reading().await?, before: self.0.step },
         };
         let mut reader = Reader::new(self.transaction(), viewpoint);
         reader.may_take_snapshot = true;
@@ -271,6 +274,12 @@ impl Statement {
         self.note_read(sight, || Span::point(tree, key));
         if let Some(value) = self.transaction().posted_row(tree, key, reader.viewpoint.before)? {
             return Ok(Some(Row { value, committed: None }));
+        }
+        let copies = self.copies_for(reader.viewpoint.as_of);
+        if let Some(leaf) = copies.iter().find(|leaf| leaf.is_leaf_of(tree, key))
+            && reader.accept(tree, leaf, 0..0).await?
+        {
+            return reader.row_in(tree, leaf, key).await;
         }
         loop {
             let leaf = reader.leaf_for(tree, key).await?;
@@ -364,6 +373,10 @@ impl Statement {
 
     pub(crate) fn attempt(&self) -> &Attempt {
         &self.0.early
+    }
+
+    pub(crate) fn copies(&self) -> &Copies {
+        &self.0.copies
     }
 
     pub(crate) fn step(&self) -> Step {

@@ -9,9 +9,9 @@ use std::ops::{Deref, Range};
 
 use baton_model::{BlockId, Timestamp, Version};
 
-use crate::TreeId;
 use crate::layout::{Kind, Limits, get_link, get_u16, get_u64};
 use crate::seal::SEAL_BITS;
+use crate::{Tree, TreeId};
 
 pub const LEVEL: usize = 1;
 /// The number of slots, the start of the heap and the garbage in it are adjacent, because most
@@ -73,6 +73,10 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     /// The block underneath, for its address, log position or a `Linger`.
     pub fn block(&self) -> &B {
         &self.0
+    }
+
+    pub fn is_leaf_of(&self, tree: Tree, key: &[u8]) -> bool {
+        self.place(tree.id, 0, Target::At(key)) == Place::Here
     }
 
     pub fn len(&self) -> usize {

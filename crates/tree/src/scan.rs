@@ -44,6 +44,8 @@ pub struct Scan {
     /// How many of the coming leaves have been asked for, and what lies beyond those.
     ahead: Option<(usize, Remainder)>,
     ring: ScanRing,
+    /// See [`Self::begin_among`].
+    first_leaf: Option<Leaf>,
     /// See [`Self::fix_end`].
     last_leaf: Option<Leaf>,
 }
@@ -121,6 +123,7 @@ impl Forest {
             leaves_read: 0,
             ahead: None,
             ring: ScanRing::default(),
+            first_leaf: None,
             last_leaf: None,
         }
     }
@@ -142,7 +145,10 @@ impl Scan {
         if let Some(sibling) = self.sibling.filter(|_| self.ahead.is_none()) {
             self.ring.admit(self.forest.cache(), sibling);
         }
-        let leaf = self.read().await?;
+        let leaf = match self.first_leaf.take() {
+            Some(leaf) => leaf,
+            None => self.read().await?,
+        };
         if self.leaves_read > 0 {
             // Touching every cache line at once is far quicker than missing each in its turn.
             let lines = leaf.block().iter().step_by(CACHE_LINE);
@@ -156,6 +162,13 @@ impl Scan {
             self.forest.merge_later(self.tree, leaf.block().id(), &leaf);
         }
         Ok(Some((leaf, entries)))
+    }
+
+    /// Has the scan go on from one of these copies, if that is where it stands. They must be new enough
+    /// for the caller.
+    pub fn begin_among(&mut self, copies: &[Leaf]) {
+        let is_next = |it: &&Leaf| it.place(self.tree.id, 0, self.unread.target()) == Place::Here;
+        self.first_leaf = copies.iter().find(is_next).cloned();
     }
 
     pub fn is_finished(&self) -> bool {

@@ -6,7 +6,9 @@ use std::cell::OnceCell;
 use std::time::Duration;
 
 use baton_catalog::{Index, Table, key_prefix};
-use baton_transactions::{Access, Route, Statement, Tenancy, Tree, Usage, Wait};
+use baton_transactions::{
+    Access, Connection, Direction, Route, Statement, Tenancy, Tree, Usage, Wait,
+};
 use baton_values::{FIRST_USER_OID, Type, Value, meter};
 use smallvec::SmallVec;
 
@@ -84,14 +86,25 @@ impl<'p> Keys<'p> {
     }
 
     fn places(&self) -> &[Place<'p>] {
-        self.places.get_or_init(|| {
-            let (prepared, mut places) = (self.prepared, Places::new());
-            if prepared.explain.is_none() && prepared.failure.is_none() {
-                let value = known_values(self.env, self.parameters);
-                find_places(&prepared.plan.root, &value, &mut places);
-            }
-            places
-        })
+        self.places.get_or_init(|| self.find(Direction::Forward))
+    }
+
+    fn find(&self, direction: Direction) -> Places<'p> {
+        let (prepared, mut places) = (self.prepared, Places::new());
+        if prepared.explain.is_none() && prepared.failure.is_none() {
+            let value = known_values(self.env, self.parameters);
+            find_places(&prepared.plan.root, direction, &value, &mut places);
+        }
+        places
+    }
+
+    /// For a batch that only reads. Their leaves are fetched once it has its snapshot.
+    pub fn foresee_reads(&self, connection: &Connection) {
+        let foresee = |it: &Place| connection.foresee_read(it.index.tree, &it.key);
+        match self.places() {
+            [] => self.find(Direction::Backward).iter().for_each(foresee),
+            places => places.iter().for_each(foresee),
+        }
     }
 
     /// Fetches their leaves.
@@ -346,21 +359,25 @@ fn find_tenants(
     sources.for_each(|input| find_tenants(input, &written, value, tenancy));
 }
 
+/// Of the scans, only those in this direction count.
 fn find_places<'p>(
     node: &'p Node,
+    direction: Direction,
     value: &impl Fn(&Expr) -> Option<Value>,
     places: &mut Places<'p>,
 ) {
     match &node.operator {
         Operator::Scan(scan) => {
             let Some(path) = &scan.path else { return };
-            // A backward scan starts at the other end of the range.
             if !path.equal.is_empty()
-                && !path.backward
+                && super::scan::direction(scan) == direction
                 && let Some((table, index)) = source(scan, path.index, value)
             {
                 each_prefix(&path.equal, value, Prefix::new(), &mut |prefix| {
-                    places.push(Place::new(table, &table.indexes[index], prefix));
+                    let mut place = Place::new(table, &table.indexes[index], prefix);
+                    // A backward scan starts at the other end of the range.
+                    place.key.extend(path.backward.then_some(0xFF));
+                    places.push(place);
                     (places.len() < MAX_LISTED).then_some(())
                 });
             }
@@ -375,6 +392,6 @@ fn find_places<'p>(
             places.extend(indexes.filter_map(|index| Some(Place::new(table, index, key(index)?))));
         }
         Operator::Join(_) | Operator::With { .. } => {}
-        _ => node.inputs.iter().take(1).for_each(|input| find_places(input, value, places)),
+        _ => node.inputs.iter().take(1).for_each(|it| find_places(it, direction, value, places)),
     }
 }

@@ -127,9 +127,12 @@ impl<'b> Forecast<'b> {
         let env = self.env;
         env.start_clock();
         let all = || self.all();
-        let statement = env.statement();
         // One statement fetches its own blocks just as soon.
         let count = Some(all().count()).filter(|&count| count > 1).unwrap_or(0);
+        if !dashes && !all().any(|it| it.plan.prepared.may_write()) {
+            return all().take(count).for_each(|it| it.keys.foresee_reads(&env.connection));
+        }
+        let statement = env.statement();
         let fetches = join_all(all().take(count).map(|it| it.keys.prefetch(&statement)));
         if dashes {
             env.connection.gather(fetches).await;

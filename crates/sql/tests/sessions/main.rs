@@ -32,6 +32,7 @@ mod feed_losses;
 mod feed_policies;
 mod feed_sizes;
 mod feed_waits;
+mod foreseen_reads;
 mod forwarded_strings;
 mod frames;
 mod frames_in_errands;

@@ -178,7 +178,11 @@ impl Scan {
         transaction.settle_posts(Some(self.rest.tree), None).await?;
         let reader = match &mut self.reader {
             Some(reader) => reader,
-            none => none.insert(self.statement.reader(self.sight).await?),
+            none => {
+                let reader = none.insert(self.statement.reader(self.sight).await?);
+                self.leaves.begin_among(self.statement.copies_for(reader.viewpoint.as_of));
+                reader
+            }
         };
         let covered = self.covered.take();
         let is_first = covered.is_none();

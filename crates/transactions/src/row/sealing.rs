@@ -145,6 +145,11 @@ impl Walk {
         }
     }
 
+    /// As [`baton_tree::Scan::begin_among`].
+    pub fn begin_among(&mut self, copies: &[Leaf]) {
+        self.leaves.begin_among(copies);
+    }
+
     /// As [`baton_tree::Scan::next`].
     pub async fn next(&mut self, connection: &Connection) -> Result<Option<(Leaf, Range<usize>)>> {
         connection.pace().await?;
