@@ -89,6 +89,8 @@ pub struct ServerConfig {
     pub queued_append_bytes: usize,
     /// The same for block writes.
     pub queued_block_bytes: usize,
+    /// Beside appends, a batch of block writes that is not full begins this long after the last.
+    pub batch_spacing: Duration,
     /// How many block files are kept open. A round of writes may open up to 512 more.
     pub open_files: usize,
     /// How many timestamps each save of the clock allows.
@@ -118,6 +120,7 @@ impl ServerConfig {
             buffer_bytes: 1 << 30,
             queued_append_bytes: 64 << 20,
             queued_block_bytes: 32 << 20,
+            batch_spacing: Duration::from_millis(10),
             open_files: blocks::FEW_OPEN_FILES,
             clock_reserve: 1 << 24,
             scrub_pause: Duration::from_millis(50),
@@ -139,6 +142,7 @@ impl ServerConfig {
             cache_bytes: 16 * block_size,
             log_memory: 8 << 10,
             queued_block_bytes: 0,
+            batch_spacing: Duration::ZERO,
             clock_reserve: 512,
             scrub_pause: Duration::from_millis(5),
             ..Self::new(dir, listen, secret)

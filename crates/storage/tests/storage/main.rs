@@ -1,5 +1,6 @@
 //! The server and the client together, mostly on simulated machines.
 
+mod batches;
 mod crashes;
 mod damage;
 mod epochs;

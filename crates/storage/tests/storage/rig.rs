@@ -34,6 +34,7 @@ pub struct Rig {
     pub sole_survivor: bool,
     pub accept_older: bool,
     pub hold_bytes: u64,
+    pub batch_spacing: Duration,
     /// How often the server has been started.
     pub starts: Rc<Cell<u32>>,
     stopped_by: Rc<RefCell<Option<String>>>,
@@ -49,6 +50,7 @@ impl Rig {
             sole_survivor: false,
             accept_older: false,
             hold_bytes: u64::MAX,
+            batch_spacing: Duration::ZERO,
             starts: Rc::default(),
             stopped_by: Rc::default(),
         }
@@ -78,6 +80,7 @@ impl Rig {
             sole_survivor: self.sole_survivor,
             accept_older: self.accept_older,
             hold_bytes: self.hold_bytes,
+            batch_spacing: self.batch_spacing,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };
         let stopped_by = self.stopped_by.clone();

@@ -23,6 +23,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use baton_host::{planted, rare};
 use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version};
@@ -33,7 +34,7 @@ use super::ServerError;
 use super::clients::Replier;
 use super::file::{list_numbered, numbered, remove_if_present, sync_folder};
 use super::health::Health;
-use crate::Error;
+use crate::{Error, MAX_WRITE};
 use changes::{Change, Written};
 use damage::Damage;
 use disk_threads::DiskThreads;
@@ -67,6 +68,7 @@ pub struct Blocks {
     placers: DiskThreads,
     /// Past this many queued pages, the server stops reading writes.
     most_queued: usize,
+    batch_spacing: Duration,
     writes: Mutex<Writes>,
     /// Wake the thread that stages, and the one that places.
     work: Notify,
@@ -86,6 +88,13 @@ impl Writes {
     fn has_room(&self, most_pages: usize) -> bool {
         let pages = || self.queue.iter().map(|write| write.pages.len()).sum::<usize>();
         self.queue.len() < MAX_QUEUED_WRITES && pages() < most_pages
+    }
+
+    /// Whether a wait would add nothing to the next batch, or hold up a node or a mirror that has a backlog.
+    fn are_due(&self) -> bool {
+        let trickles =
+            |it: &Write| matches!(it.author, Author::Life(_)) && it.pages.len() < MAX_WRITE;
+        !(self.has_room(MAX_BATCH) && self.queue.iter().all(trickles))
     }
 }
 
@@ -149,6 +158,7 @@ impl Blocks {
             readers: DiskThreads::default(),
             placers: DiskThreads::default(),
             most_queued: (settings.queued_bytes / layout.block_size).max(2 * MAX_BATCH),
+            batch_spacing: settings.batch_spacing,
             files: Arc::new(files),
             staging,
             staged: Mutex::new(Staged { batches, repliers: Vec::new() }),

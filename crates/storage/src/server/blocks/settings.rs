@@ -1,6 +1,7 @@
 //! What differs between the blocks of a mirror and those of a block server.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use baton_model::{LifeId, Page};
 use parking_lot::RwLock;
@@ -26,6 +27,7 @@ pub struct Settings {
     pub open_files: usize,
     pub cache_bytes: usize,
     pub queued_bytes: usize,
+    pub batch_spacing: Duration,
 }
 
 /// It is fixed when the folder is made.
@@ -64,6 +66,7 @@ impl Settings {
             open_files: config.open_files,
             cache_bytes: config.cache_bytes,
             queued_bytes: config.queued_block_bytes,
+            batch_spacing: config.batch_spacing,
         }
     }
 }

@@ -4,13 +4,16 @@
 //! round of writes and one of syncs. A batch counts as stored once it is staged, and is confirmed once
 //! it is in place, so a confirmed block never has the staging file as its only copy. The table of
 //! versions is written out in the background, twice in each lap of the list of writes.
+//!
+//! A batch takes several syncs however small it is, and the journal's syncs queue behind them. So while
+//! appends are coming, batches are spaced (journal/the-blocks-chain.md).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use baton_host::{observe, planted, rare, until_true};
+use baton_host::{Instant, observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
 use futures::future::join_all;
 
@@ -49,6 +52,8 @@ impl Blocks {
         self.staged_more.notify_one();
         // Nothing else could repair them, once a crash had torn another slot.
         self.all_placed().await;
+        let (mut last_began, mut journal_then) =
+            (baton_host::now(), self.health.journal.load(SeqCst));
         loop {
             let has_slot =
                 || self.health.blocks.load(SeqCst) < self.placed.load(SeqCst) + self.staging.slots;
@@ -58,10 +63,21 @@ impl Blocks {
                 self.work.notified().await;
                 continue;
             }
+            if self.health.journal.load(SeqCst) > journal_then {
+                self.let_batch_fill(last_began + self.batch_spacing).await;
+            }
+            (last_began, journal_then) = (baton_host::now(), self.health.journal.load(SeqCst));
             // A fence waits for a batch that has been taken, so that batch must not wait for room.
             let grow = async || self.staging.changes.make_room(self.last_staged() + 1);
             self.health.persist(grow, || self.refuse_all(&mut Vec::new())).await;
             self.stage(self.take_batch()).await;
+        }
+    }
+
+    async fn let_batch_fill(&self, until: Instant) {
+        if baton_host::now() < until {
+            let filled = until_true(&self.work, || self.writes.lock().are_due());
+            let _or_late = baton_host::timeout_at(until, filled).await;
         }
     }
 

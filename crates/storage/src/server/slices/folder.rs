@@ -88,6 +88,7 @@ impl Folder {
             open_files: FEW_OPEN_FILES,
             cache_bytes: config.cache_bytes,
             queued_bytes: config.writes_in_flight * block_size,
+            batch_spacing: std::time::Duration::ZERO,
         };
         let ballast = Ballast::open(&config.dir, config.ballast_bytes)?;
         let health = Arc::new(Health::new(record.history.folder(), record.saves, ballast));
