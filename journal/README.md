@@ -62,6 +62,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 ## Replication
 
 - [Publishing changes](publishing.md)
+- [A feed that keeps up](a-feed-that-keeps-up.md)
 - [Moving in from PostgreSQL](following.md)
 
 ## Trees and transactions
@@ -218,7 +219,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [Hot blocks of a dead log that did not fit each cost a reading of it](bugs/unfitting-log-of-updates-stalls.md)
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)
 - [Readers walk through a bulk load that they cannot see](bugs/readers-walk-a-bulk-load.md)
-- [The feed catches up slowly on a hot row that gets both additions and updates](bugs/slips-bar-all-shortcuts.md)
 - [A dead owner's tenants ran on every node](bugs/dead-owners-tenants-run-everywhere.md)
 - [Trials left a backlog that passed for the pause](bugs/trials-leave-a-backlog.md)
 - [A node's stuck worker can delay another node's writer twice](bugs/stuck-worker-delays-a-writer-twice.md)
@@ -256,7 +256,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A spared node is still given roles that others wait for](bugs/spared-node-inherits-all-sessions.md)
 - [A restarted node and the others move a spared node's buckets to and fro](bugs/joiner-and-members-fight-over-buckets.md)
 - [One short stall gets a sound node spared](bugs/one-stall-spares-a-sound-node.md)
-- [The feed falls behind a load of additions, and its lag doesn't show that](bugs/feed-of-additions-falls-behind.md)
 - [After one overtaken tick, every batch of a busy node ticks twice](bugs/second-ticks-never-end.md)
 - [A lost replica adds a round trip to most commits](bugs/lost-replica-slows-every-commit.md)
 - [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)
@@ -279,7 +278,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [An update can't return the parameter that it stores in a `varchar`](bugs/returned-parameter-is-refused.md)
 - [A missing form of a function looks like a typing mistake](bugs/refused-forms-look-like-typos.md)
 - [A cancelled statement runs again if it was pipelined behind a commit](bugs/cancel-behind-a-commit-runs-again.md)
-- [Two `VACUUM FULL`s at once can reset a client while there is a slot](bugs/two-vacuums-reset-a-client.md)
 - [A session that is idle through `baton finalize` stays tied to its node](bugs/finalize-leaves-an-idle-session-tied.md)
 - [A damaged block set the time back](bugs/damaged-time-sets-the-clock-back.md)
 - [One role could make the audit log lose others' entries](bugs/one-denial-floods-the-audit-log.md)

@@ -6,8 +6,10 @@
 
 **How it showed:** Two sessions each repeated `VACUUM FULL` of an empty, unpublished table of their own, while consumers read their slots. With no fault, one in 90 to 300 had its connection reset, and its wipe may not have been done. The log had no warning. One session alone was never reset. It is new since 0.9.0.
 
-**Cause:** Likely, from reading. `purge_feed`, which came with the fix that erases rows from the feed, reads the feed's tree without `afresh`. Beside another purge it gets `40001` after the rewrite has committed. That can't be reported as an error, so the client is reset.
+**Cause:** `purge_feed`, which came with the fix that erases rows from the feed, read the feed's tree without `afresh`. Another purge prunes that tree past every snapshot, so it got `40001` after the rewrite had committed. That can't be reported as an error, so the client was reset.
 
-**Fix:** Open, and not yet tried. That reading should begin again when it meets such an error.
+**Fix:** All of `purge_feed` begins again when it meets that error. Each of its steps can be repeated.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it must hit a race.
+**Test:** `feed_erasing::purges_that_run_at_once_all_end_with_their_tags`.
+
+**Cost:** None.

@@ -167,7 +167,7 @@ impl Server {
             &self.state.engine.waits(),
             &mirrors,
             spread.as_ref(),
-            &slots,
+            (&slots, self.state.engine.unsealed()),
         );
         let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
         *last = Metrics { text, counted_at: started, rests_until: baton_host::now() + rest };

@@ -7,6 +7,7 @@ use baton_http::{Exposition, Labels};
 use baton_model::waits::Cause;
 use baton_sql::{SlotLag, Waits};
 use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Room, Spread};
+use baton_transactions::feed::Unsealed;
 
 use crate::cluster::Report;
 
@@ -20,7 +21,7 @@ pub(crate) fn render(
     waits: &Waits,
     mirrors: &[Mirror],
     spread: Option<&Spread>,
-    slots: &[SlotLag],
+    (slots, unsealed): (&[SlotLag], Unsealed),
 ) -> String {
     let mut text = Exposition::default();
     figures(&mut text, report);
@@ -34,6 +35,7 @@ pub(crate) fn render(
     storage(&mut text, mirrors);
     spread.inspect(|spread| block_servers(&mut text, spread));
     lags(&mut text, slots);
+    backlog(&mut text, unsealed);
     latencies(&mut text, report, waits);
     last_recovery(&mut text, report);
     text.into()
@@ -129,6 +131,12 @@ fn lags(text: &mut Exposition, slots: &[SlotLag]) {
         let samples = slots.iter().filter_map(|it| Some((label("slot", &it.name), figure(it)?)));
         text.family(name, help, samples);
     }
+}
+
+fn backlog(text: &mut Exposition, Unsealed { bytes, age }: Unsealed) {
+    text.figure("feed_backlog_bytes", "This node's changes that are not in the stream yet", bytes);
+    let age = [(Vec::new(), age.as_secs_f64())];
+    text.family("feed_backlog_seconds", "How long ago the oldest of them committed", age);
 }
 
 fn latencies(text: &mut Exposition, Report { sql, .. }: &Report, waits: &Waits) {

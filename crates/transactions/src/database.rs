@@ -366,7 +366,10 @@ impl Database {
             try_join(node.follow_feed(), node.tend_notes()).await.map(drop)
         });
         node.keep_running(async |node| node.announce_notes().await);
-        node.keep_running(async |node| node.keep_sealing().await);
+        let sealer = node.clone();
+        node.life.spawn_on(crate::feed::worker_for_feed(0), async move || {
+            sealer.keep_running(async |node| node.keep_sealing().await);
+        });
         // A first tick gives the horizon somewhere to move to, even if no client comes.
         node.life.until_ended(node.pipeline.snapshot()).await??;
         Ok(())

@@ -58,6 +58,8 @@ pub enum Question {
     FinishErrandsTo(LifeId),
     /// Which of your places for receipts at this home have an errand under way?
     BusyPlaces(LifeId),
+    /// How many bytes of notes have you committed after this time? From level 4.
+    Unsealed(Timestamp),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +81,8 @@ pub enum Answer {
     /// From level 3, as is the next.
     Rows(Vec<bytes::Bytes>),
     Harvest(crate::feed::Harvest),
+    /// From level 4.
+    Bytes(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -222,6 +226,7 @@ impl NodeState {
                 self.finish_errands_from(origin).await;
                 Answer::Done
             }
+            Question::Unsealed(after) => Answer::Bytes(self.feed.backlog.lock().after(after).bytes),
             Question::BusyPlaces(home) => Answer::Places(self.busy_places(home)),
             Question::FinishErrandsTo(home) => {
                 self.finish_errands_to(home).await;

@@ -16,6 +16,8 @@ const FIRST_ALLOWANCE: Duration = Duration::from_millis(200);
 /// A transaction that needs more is waited for, and not allowed for.
 const MOST_ALLOWANCE: Duration = Duration::from_secs(3);
 const AT_ONCE: Duration = Duration::from_millis(50);
+/// A cycle that closes during a wait costs whoever has closed it. So a longer wait is begun anew, before a writer looks.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Those whom a try has held up get this long to catch up.
 const PAUSE: Duration = Duration::from_millis(400);
 
@@ -117,16 +119,18 @@ impl Tries<'_> {
         left: &mut Duration,
     ) -> Result<Option<(u64, Error)>, Error> {
         let transaction = self.access.transaction();
-        for &lock in locks {
+        let mut locks = locks.iter().peekable();
+        while let Some(&&lock) = locks.peek() {
             // It looks for a deadlock before the writers do, and so is the one to give way.
-            let timeouts = Timeouts { lock: Some(*left), deadlock: AT_ONCE };
+            let timeouts = Timeouts { lock: Some(LONGEST_WAIT.min(*left)), deadlock: AT_ONCE };
             transaction.connection().set_timeouts(timeouts);
             let began = now();
             match transaction.lock_table(lock, self.mode, Wait::Block).await {
+                Err(Error::LockTimeout) if *left > LONGEST_WAIT => {}
                 Err(error @ (Error::LockTimeout | Error::Deadlock)) => {
                     return Ok(Some((lock, error)));
                 }
-                locked => drop(locked?),
+                locked => _ = locked.map(|_| locks.next())?,
             }
             *left = left.saturating_sub(began.elapsed());
         }

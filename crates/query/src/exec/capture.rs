@@ -12,7 +12,7 @@ use baton_pgoutput::{self as pgoutput, Identity, Message, Old, Tuple};
 use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, NoSession, Oid, Result, RowType, TimeZone, Type, Value, decode_table_row,
-    write_text,
+    encode_row, write_text,
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -282,6 +282,16 @@ async fn describe(env: &dyn Environment, table: &Table) -> Result<()> {
 }
 
 impl Writer<'_> {
+    /// An updated row as it is stored, unless it is long or has left its key.
+    fn as_successor(&self, key: &[u8], new: &[Value]) -> Option<Vec<u8>> {
+        let is_short = new.iter().map(Value::memory_size).sum::<usize>() <= 2 << 10;
+        (is_short && self.rows.key_of(new)? == key).then(|| {
+            let mut stored = Vec::with_capacity(128);
+            encode_row(new, &mut stored);
+            stored
+        })
+    }
+
     pub(super) async fn capture(&self, key: &[u8], written: Written<'_>) -> Result<()> {
         let (env, table) = (self.cx.run.env, self.table);
         let (transaction, database) = (env.access().transaction(), env.access().database());
@@ -290,7 +300,9 @@ impl Writer<'_> {
                 // The write may have followed the row to another key than it was given.
                 let old_key = old.filter(|_| records_updates(table)).map(|it| self.rows.key_of(it));
                 if let Some(Some(key)) = old_key {
-                    transaction.record_replacement(database, table.tree, &key).await.or_sql()?;
+                    let (subject, row) = ((database, table.publishing.era), (table.tree, &*key));
+                    let successor = || self.as_successor(&key, new?);
+                    transaction.record_replacement(subject, row, successor).await.or_sql()?;
                 }
                 capture_row(env, table, old, new).await
             }

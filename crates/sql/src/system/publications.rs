@@ -80,7 +80,7 @@ impl Source<'_> {
 
 pub(super) async fn slots(env: &Environment, out: &mut Output) -> Result<()> {
     let Some(feed) = env.transaction().feed().await.or_sql()? else { return Ok(()) };
-    let directory = env.access.directory();
+    let (directory, unsealed) = (env.access.directory(), env.on_feed(feed.unsealed_bytes()).await?);
     for slot in feed.slots().await.or_sql()? {
         let user = env.on_feed(feed.user_of(&slot)).await?;
         let (Some(database), Some(most)) =
@@ -93,7 +93,7 @@ pub(super) async fn slots(env: &Environment, out: &mut Output) -> Result<()> {
         }
         row!(out, slot_name = &slot.name, datoid = database.oid, database = &database.name);
         set!(out, temporary = slot.is_temporary, active = user.is_some(), active_pid = user);
-        let (position, lag) = (Value::Xid8(slot.confirmed), slot.lag(feed.end()));
+        let (position, lag) = (Value::Xid8(slot.confirmed), slot.lag(feed.end()) + unsealed);
         match slot.stage {
             Stage::Reserved => {}
             Stage::Lost(_) => set!(out, confirmed_flush_lsn = position, wal_status = "lost"),

@@ -118,6 +118,31 @@ fn a_consumer_reads_on_through_each_purge() {
     }
 }
 
+#[test]
+fn purges_that_run_at_once_all_end_with_their_tags() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async {
+            let schema = format!("{SCHEMA}; CREATE TABLE a (id int); CREATE TABLE b (id int)");
+            let (one, other, mut writer) = published(&Cluster::new(), &schema).await;
+            one.machine.link_to(other.machine).set_delay(baton_simhost::Delay::micros(0, 5000));
+            let purge = async |node: &Node, table| {
+                let mut session = node.connect().await;
+                for _ in 0..60 {
+                    assert_eq!(session.ask(&format!("VACUUM FULL {table}")).await, "VACUUM");
+                }
+            };
+            let write = async {
+                for id in 0.. {
+                    writer.run(&format!("INSERT INTO t VALUES ({id})")).await;
+                    writer.ask(ADVANCE).await;
+                }
+            };
+            let purges = futures::future::join(purge(&one, "a"), purge(&other, "b"));
+            futures::future::select(Box::pin(purges), Box::pin(write)).await;
+        });
+    }
+}
+
 /// The planted bug writes them as releases before encryption did.
 #[test]
 fn notifications_in_the_clear_do_not_outlast_a_purge_of_everything() {

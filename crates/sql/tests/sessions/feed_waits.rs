@@ -96,6 +96,61 @@ fn writers_of_several_tables_get_no_deadlock_from_publishing() {
 }
 
 #[test]
+fn a_writer_that_looks_just_after_publishing_has_closed_a_cycle_is_not_its_victim() {
+    const BEGIN: &str = "BEGIN; INSERT INTO a VALUES (1)";
+    // A try waits for a table's writers one after another, in some order.
+    for first in 0..2 {
+        baton_simhost::run(1, async move {
+            let node = Cluster::new().start_node(1).await;
+            let mut session = node.connect().await;
+            session.run("CREATE TABLE a (id int); CREATE TABLE b (id int)").await;
+            session.run(SLOT).await;
+            let mut writers = join_all((0..2).map(|_| node.connect())).await;
+            let [early, late] = writers.get_disjoint_mut([first, 1 - first]).unwrap();
+            early.run(BEGIN).await;
+            late.run("SET deadlock_timeout = '150ms'").await;
+            let end = async {
+                // The second try begins after 1.4 s, and then waits for these two.
+                sleep(SECOND).await;
+                early.run("COMMIT").await;
+                sleep(SECOND / 5).await;
+                early.run(BEGIN).await;
+                sleep(Duration::from_millis(350)).await;
+                early.run("COMMIT").await;
+            };
+            let go_on = async {
+                sleep(5 * SECOND / 4).await;
+                late.run(BEGIN).await;
+                sleep(Duration::from_millis(175)).await;
+                late.run("INSERT INTO b VALUES (1); COMMIT").await;
+            };
+            futures::join!(session.run("CREATE PUBLICATION p FOR ALL TABLES"), end, go_on);
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_closes_a_cycle_during_a_long_try_is_not_its_victim() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let (mut session, mut writer) = futures::join!(node.connect(), node.connect());
+        session.run("CREATE TABLE a (id int); CREATE TABLE b (id int)").await;
+        session.run(SLOT).await;
+        writer.run("BEGIN; INSERT INTO a VALUES (1)").await;
+        let write = async {
+            // The second try begins after 1.4 s, and allows 2 s for this transaction's length.
+            sleep(SECOND).await;
+            writer.run("COMMIT").await;
+            sleep(SECOND / 5).await;
+            writer.run("BEGIN; INSERT INTO a VALUES (1)").await;
+            sleep(2 * SECOND / 5).await;
+            writer.run("INSERT INTO b VALUES (1); COMMIT").await;
+        };
+        futures::join!(session.run("CREATE PUBLICATION p FOR ALL TABLES"), write);
+    });
+}
+
+#[test]
 fn a_change_that_waits_for_a_new_table_holds_up_no_other() {
     baton_simhost::run(1, async {
         let (node, _, mut session) = published(&Cluster::new(), "CREATE TABLE t (id int)").await;

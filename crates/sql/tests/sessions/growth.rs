@@ -285,8 +285,6 @@ fn the_first_inserts_into_a_new_index_split_no_leaves() {
     });
 }
 
-/// A round of the change feed reads a row in this way for each run of additions.
-#[baton_bugs::open_bug("slips-bar-all-shortcuts", "chunks for one version")]
 #[test]
 fn an_old_snapshot_reads_few_chunks_of_a_row_that_also_takes_additions() {
     baton_simhost::run(1, async {
@@ -309,4 +307,49 @@ fn an_old_snapshot_reads_few_chunks_of_a_row_that_also_takes_additions() {
         let searched = times_reached("history: a chunk is searched") - before;
         assert!(searched < 150, "{searched} chunks for one version");
     });
+}
+
+/// Two nodes fold a row's additions, many of which are open at once, and snapshots are taken in between.
+async fn read_between_additions() {
+    const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    let cluster = Cluster::new();
+    let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+    let mut writers = futures::future::join_all((0..6).map(|at| nodes[at % 2].connect())).await;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL, pad text);
+        INSERT INTO t VALUES (1, 0); ALTER TABLE t ALTER n SET (reservable = true)";
+    writers[0].run(schema).await;
+    let (mut reports, random) = (Vec::new(), || baton_host::random_u64() as usize % 6);
+    let (mut is_open, mut sum) = ([false; 6], 0);
+    for step in 1..=12_000 {
+        let at = random();
+        writers[at].run(&if is_open[at] { "COMMIT".into() } else { format!("BEGIN; {ADD}") }).await;
+        sum += u32::from(is_open[at]);
+        is_open[at] ^= true;
+        if step % 300 == 0 {
+            for at in (0..6).filter(|&at| std::mem::take(&mut is_open[at])) {
+                writers[at].run("COMMIT").await;
+                sum += 1;
+            }
+            writers[random()].run("UPDATE t SET pad = md5(n::text) WHERE id = 1").await;
+        } else if step % 29 == 0 {
+            reports.push((sum, report_before_reading(&nodes[0]).await));
+        }
+    }
+    for (sum, mut report) in reports {
+        let before = times_reached("history: a chunk is searched");
+        assert_eq!(report.ask("SELECT n FROM t").await, format!("{sum}, SELECT 1"));
+        let searched = times_reached("history: a chunk is searched") - before;
+        assert!(searched < 100, "{searched} chunks for version {sum}");
+    }
+}
+
+async fn report_before_reading(node: &Node) -> Connection {
+    let mut report = node.connect().await;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t WHERE id = 2").await;
+    report
+}
+
+#[test]
+fn a_shortcut_passes_no_addition_that_its_reader_sees() {
+    baton_simhost::run(1, read_between_additions());
 }

@@ -28,6 +28,7 @@ mod feed_additions;
 mod feed_definitions;
 mod feed_erasing;
 mod feed_keys;
+mod feed_lag;
 mod feed_losses;
 mod feed_policies;
 mod feed_sizes;

@@ -1,15 +1,20 @@
-//! Reads a slot's stream, a few chunks at a time.
+//! Reads a slot's stream. It fetches many chunks side by side, and unpacks one at a time.
+
+use std::collections::VecDeque;
 
 use baton_host::planted;
 use bytes::{Buf, Bytes, BytesMut};
+use futures::future::try_join_all;
 
 use super::note::{LENGTH_BYTES, Mark, first_of};
-use super::store::{Feed, Stamp, afresh, malformed, open_chunk, unpack};
+use super::store::{Feed, Stamp, afresh, end_of_chunk, malformed, open_chunk, unpack};
 use super::{Claim, Position, Refusal};
 use crate::row::addition::add_terms;
-use crate::{Error, Result};
+use crate::{Error, Result, Sight};
 
-const READ_BYTES: usize = 1 << 20;
+/// A fetch is of about this many bytes, as they are stored. They may stand for so many times as much of the stream.
+const FILL_BYTES: u64 = 1 << 20;
+const MOST_GAIN: u64 = 16;
 
 #[derive(Debug)]
 pub enum Item {
@@ -35,6 +40,10 @@ pub struct Cursor<'c> {
     /// That of the first byte of `unread`.
     at: Position,
     unread: BytesMut,
+    /// The chunks that follow, as they are stored, each with its end.
+    packed: VecDeque<(Position, Vec<u8>)>,
+    /// How many times shorter than the stream the last ones were.
+    gain: u64,
     /// The transaction that has begun.
     open: Option<Stamp>,
     /// The end of the last transaction that was given or passed over.
@@ -48,8 +57,9 @@ impl<'c> Cursor<'c> {
         database: u32,
         from: Position,
     ) -> Result<Self> {
-        let (at, unread) = (feed.start_before(from).await?, BytesMut::new());
-        Ok(Self { claim, database, from, at, unread, open: None, passed: at })
+        let (at, unread, packed) =
+            (feed.start_before(from).await?, BytesMut::new(), VecDeque::new());
+        Ok(Self { claim, database, from, at, unread, packed, gain: 1, open: None, passed: at })
     }
 
     /// Every transaction whose commit is below this has been given whole, or is not wanted (rule 5).
@@ -129,29 +139,57 @@ impl<'c> Cursor<'c> {
         end.until(|end| (*end > self.fetched()).then_some(())).await;
     }
 
-    /// Fetches some more of the stream, and says whether there was any.
-    pub async fn fill(&mut self) -> Result<Result<bool, Refusal>> {
-        let before = self.unread.len();
-        afresh(async || self.fetch(before).await).await
+    /// Whether the next [`Self::fill`] takes only what an earlier one has fetched.
+    pub fn has_more_at_hand(&self) -> bool {
+        !self.packed.is_empty()
     }
 
-    /// Goes on with a fill that began with so many unread bytes.
-    async fn fetch(&mut self, before: usize) -> Result<Result<bool, Refusal>> {
-        let feed = match self.claim.look().await? {
-            (feed, Ok(_)) => feed,
-            (_, Err(refusal)) => return Ok(Err(refusal)),
-        };
-        let mut chunks = feed.chunks(self.fetched());
-        while self.fetched() < feed.end() && self.unread.len() < before + READ_BYTES {
-            let (label, packed) = open_chunk(chunks.next().await?.ok_or_else(malformed)?.value)?;
-            // What has just been fetched ends in a leap.
-            if label.start > self.fetched() && self.unread.len() > before {
-                break;
-            }
+    /// Makes some more of the stream ready to be taken, and says whether there was any.
+    pub async fn fill(&mut self) -> Result<Result<bool, Refusal>> {
+        if self.has_more_at_hand() {
+            baton_host::yield_now().await;
+        } else if let Err(refusal) = afresh(async || self.fetch().await).await? {
+            return Ok(Err(refusal));
+        }
+        let Some((end, chunk)) = self.packed.pop_front() else { return Ok(Ok(false)) };
+        // It may lie within a transaction that has been passed over.
+        if end > self.fetched() {
+            let (label, packed) = open_chunk(&chunk)?;
             let (bytes, skipped) = (unpack(packed)?, self.fetched().checked_sub(label.start));
             let new = skipped.and_then(|it| bytes.get(it as usize..)).ok_or_else(malformed)?;
             self.unread.extend_from_slice(new);
         }
-        Ok(Ok(self.unread.len() > before))
+        Ok(Ok(true))
+    }
+
+    async fn fetch(&mut self) -> Result<Result<(), Refusal>> {
+        let feed = match self.claim.look().await? {
+            (feed, Ok(_)) => feed,
+            (_, Err(refusal)) => return Ok(Err(refusal)),
+        };
+        let (from, mut listed) = (self.fetched(), Vec::new());
+        let (mut chunks, mut end) = (feed.chunks(from).without_big_values(), from);
+        while end < feed.end().min(from + FILL_BYTES * self.gain) {
+            match chunks.next().await? {
+                Some(chunk) => {
+                    end = end_of_chunk(chunk.key)?;
+                    listed.push((chunk.key.to_vec(), chunk.value.to_vec()));
+                }
+                // The stream ends in a leap.
+                None if end > from => break,
+                None => return Err(malformed()),
+            }
+        }
+        let read = async |(key, mut chunk): (Vec<u8>, Vec<u8>)| {
+            if chunk.is_empty() {
+                let row = Box::pin(feed.statement.get(feed.tree, &key, Sight::Snapshot)).await?;
+                chunk = row.ok_or_else(malformed)?.value;
+            }
+            end_of_chunk(&key).map(|end| (end, chunk))
+        };
+        self.packed = try_join_all(listed.into_iter().map(read)).await?.into();
+        let stored = self.packed.iter().map(|(_, chunk)| chunk.len() as u64).sum();
+        self.gain = (end - from).checked_div(stored).map_or(self.gain, |it| it.clamp(1, MOST_GAIN));
+        Ok(Ok(()))
     }
 }

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{planted, sleep, timeout};
+use baton_host::{Instant, planted, rare, sleep, timeout};
 use baton_model::{Level, LifeId, Timestamp};
+use futures::future::try_join;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
+use super::backlog::Backlog;
+use super::lots::Gatherer;
 use super::notebooks::Notebooks;
 use super::setbacks::Sacrifices;
 use super::{Loss, Position};
@@ -20,17 +23,26 @@ use crate::{Database, Error, Result};
 const ROUND_SPACING: Duration = Duration::from_millis(20);
 /// With no notes there is still a round this often, so that the horizon moves.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// Whoever waits this long for the sealer's next round makes its own, and so learns what is wrong.
+const PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// Notes and old row versions pile up while no round succeeds.
 const LONGEST_STALL: Duration = Duration::from_secs(600);
+
+/// One worker gathers lots and another stores them. Both keep away from the first, which has the commits.
+pub(crate) fn worker_for_feed(stage: usize) -> usize {
+    let workers = baton_host::workers_for_clients();
+    workers.end - 1 - stage % workers.len()
+}
 
 #[derive(Default)]
 pub(crate) struct Duties {
     pub(super) notebooks: Notebooks,
     pub(super) sacrifices: Mutex<Sacrifices>,
     /// The time of the last round that this life knows to be durable.
-    sealed: Mutex<Timestamp>,
-    /// The end of the stream, as far as this life knows.
+    sealed: Watched<Timestamp>,
+    pub(crate) backlog: Mutex<Backlog>,
+    /// The end of the stream, as far as this life knows. It has that round.
     pub(super) end: Watched<Position>,
     /// No chunk that ends by here is left.
     pub(super) freed: Mutex<Position>,
@@ -49,12 +61,25 @@ impl Duties {
     }
 
     /// Call it when a transaction with a note has committed here.
-    pub fn note_commit(&self) {
+    pub fn note_commit(&self, at: Timestamp, bytes: u64) {
+        self.backlog.lock().add(at, bytes);
         self.has_own_notes.notify_one();
     }
 
     pub fn ask_for_round(&self) {
         self.round_is_wanted.notify_one();
+    }
+
+    pub(super) fn sealed(&self) -> Timestamp {
+        *self.sealed.lock()
+    }
+
+    /// After a lot that was begun at that time.
+    async fn until_lot_is_due(&self, gatherer: &Gatherer, began: Instant) {
+        if !gatherer.is_behind {
+            baton_host::sleep_until(began + ROUND_SPACING).await;
+            let _or_silence = timeout(IDLE_PERIOD, self.round_is_wanted.notified()).await;
+        }
     }
 }
 
@@ -77,15 +102,34 @@ impl NodeState {
         self.feed.look_again();
     }
 
+    fn ask_sealer_for_round(&self) {
+        match self.sealer() {
+            sealer if sealer == self.id => self.feed.ask_for_round(),
+            sealer => self.tell(sealer, &Message::Noted),
+        }
+    }
+
     pub(crate) async fn announce_notes(&self) -> Result<()> {
         loop {
             self.feed.has_own_notes.notified().await;
-            match self.sealer() {
-                sealer if sealer == self.id => self.feed.ask_for_round(),
-                sealer => self.tell(sealer, &Message::Noted),
-            }
+            self.ask_sealer_for_round();
             sleep(ROUND_SPACING / 2).await;
         }
+    }
+
+    /// Waits for the sealer's rounds to reach a snapshot, since another's would set them back. False if they stand still.
+    pub(super) async fn await_sealer(&self, goal: Timestamp) -> bool {
+        while let seen = self.feed.sealed()
+            && seen < goal
+        {
+            self.ask_sealer_for_round();
+            let next = self.feed.sealed.until(|sealed| (*sealed != seen).then_some(()));
+            if timeout(PATIENCE, next).await.is_err() {
+                rare!("feed: the sealer is awaited in vain");
+                return false;
+            }
+        }
+        true
     }
 
     /// Follows the head: holds the horizon there, and wakes readers.
@@ -143,7 +187,8 @@ impl NodeState {
         self.feed.is_sealer.update(|is_sealer| *is_sealer = is_on && self.sealer() == self.id);
         if let Some(head) = head {
             self.feed.end.update(|end| *end = head.end);
-            *self.feed.sealed.lock() = head.sealed;
+            self.feed.sealed.update(|sealed| *sealed = head.sealed);
+            self.feed.backlog.lock().forget_by(head.sealed);
             self.feed.notes_may_be_spent.notify_one();
         }
         Ok(is_on)
@@ -154,7 +199,7 @@ impl NodeState {
         let (mut swept, mut has_failed) = (None, false);
         loop {
             self.feed.notes_may_be_spent.notified().await;
-            let (sealed, view) = (*self.feed.sealed.lock(), Some(self.life.view().number));
+            let (sealed, view) = (self.feed.sealed(), Some(self.life.view().number));
             let mut outcome = self.remove_own_notes(sealed).await;
             if swept != view && self.sealer() == self.id || self.feed.notebooks.are_any_closed() {
                 match Box::pin(self.disown_spent_notes()).await {
@@ -179,16 +224,12 @@ impl NodeState {
         let (database, mut stall) = (Database(self.clone()), None);
         loop {
             database.until_keeper_of_feed().await;
-            let began = baton_host::now();
-            match database.seal_and(async |_| Ok(())).await {
-                Ok(()) => {
-                    baton_host::sleep_until(began + ROUND_SPACING).await;
-                    let _or_silence =
-                        timeout(IDLE_PERIOD, self.feed.round_is_wanted.notified()).await;
-                }
+            let (mut gatherer, began) = (Gatherer::default(), baton_host::now());
+            match database.seal_to(Some(Timestamp(0)), &mut gatherer, async |_| Ok(())).await {
+                Ok(()) => Box::pin(database.seal_ahead(gatherer, began)).await,
                 Err(Error::Evicted) => return Err(Error::Evicted),
                 Err(error) => {
-                    let sealed = *self.feed.sealed.lock();
+                    let sealed = self.feed.sealed();
                     stall.take_if(|(at, _)| *at != sealed);
                     let (_, since) = stall.get_or_insert_with(|| {
                         tracing::warn!(%error, "could not add to the change feed");
@@ -207,6 +248,32 @@ impl NodeState {
 }
 
 impl Database {
+    /// Goes on from a round, and gathers each lot while the last is being stored. It returns at any trouble, which the
+    /// next round then meets under the head's lock, where a failure can be judged.
+    async fn seal_ahead(&self, mut gatherer: Gatherer, mut began: Instant) {
+        let (duties, mut last) = (&self.0.feed, None);
+        loop {
+            let store = async {
+                let Some(lot) = last.take() else { return Ok(()) };
+                let (database, (sender, stored)) = (self.clone(), oneshot::channel());
+                self.0.life.spawn_on(worker_for_feed(1), async move || {
+                    let _given_up = sender.send(database.store_lot(lot).await);
+                });
+                (stored.await == Ok(Ok(true))).then_some(()).ok_or(())
+            };
+            let gather = async {
+                duties.until_lot_is_due(&gatherer, began).await;
+                began = baton_host::now();
+                if !*duties.is_sealer.lock() {
+                    return Ok(None);
+                }
+                Ok(self.gather_ahead(&mut gatherer).await.ok().flatten())
+            };
+            let Ok(((), Some(next))) = try_join(store, gather).await else { return };
+            last = Some(next);
+        }
+    }
+
     /// The stream is at least this long.
     pub fn known_end_of_feed(&self) -> Position {
         *self.0.feed.end.lock()

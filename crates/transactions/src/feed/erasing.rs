@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_tree::Tree;
 
 use super::Position;
-use super::store::{Feed, Stamp, open_chunk, pack, unpack};
+use super::store::{Feed, Stamp, afresh, open_chunk, pack, unpack};
 use crate::database::NodeState;
 use crate::errands::receipts::commit;
 use crate::spans::Span;
@@ -46,6 +46,11 @@ impl Feed {
 impl NodeState {
     /// Returns the feed's tree, whose old versions are still to be wiped.
     pub(crate) async fn purge_feed(self: &Arc<Self>) -> Result<Option<Tree>> {
+        // Another purge may make any of its snapshots too old.
+        afresh(async || self.try_to_purge_feed().await).await
+    }
+
+    async fn try_to_purge_feed(self: &Arc<Self>) -> Result<Option<Tree>> {
         if self.own_statement().transaction().feed_tree().await?.is_none() {
             return Ok(None);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_host::rare;
-use baton_model::{LifeId, Timestamp};
+use baton_model::{HashMap, LifeId, Timestamp};
 use baton_tree::Tree;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,6 @@ use crate::{Database, Error, Isolation, Result};
 
 /// An answer keeps its link from other messages while it is sent.
 const MOST_ANSWER_BYTES: usize = 4 << 20;
-const MOST_TOP_UPS: usize = 4;
 
 /// Asks for the notes in a tree that committed after one time, and by another.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,13 +29,13 @@ pub struct Reaping {
 /// Notes, by the times of their commits.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Harvest {
-    pub(super) notes: BTreeMap<Timestamp, Note>,
+    notes: BTreeMap<Timestamp, Note>,
     /// Those that committed later are left to the next round.
-    pub(super) until: Timestamp,
+    until: Timestamp,
 }
 
 impl Harvest {
-    pub(super) fn empty(until: Timestamp) -> Self {
+    fn empty(until: Timestamp) -> Self {
         Self { notes: BTreeMap::new(), until }
     }
 
@@ -50,45 +49,50 @@ fn size(note: &Note) -> usize {
     2 * size_of::<Note>() + note.length() as usize
 }
 
+/// How many bytes each tree gave to the last harvest.
+#[derive(Default)]
+pub(super) struct Yields(HashMap<Tree, usize>);
+
+impl Yields {
+    /// A harvest ends where the first tree's room does, so most of the room is dealt out as it was last used.
+    fn room_for(&self, tree: Tree, trees: usize, all: usize) -> usize {
+        let (own, total) = (self.0.get(&tree).copied().unwrap_or(0), self.0.values().sum());
+        let earned = (all * own).checked_div(total).unwrap_or(all / trees);
+        MOST_ANSWER_BYTES.min((all / trees + 3 * earned) / 4)
+    }
+}
+
 impl NodeState {
-    /// What these lives have committed in a span of time, or in as much of its start as a round has room for.
+    /// What these lives have committed in a span of time, in order, and where that ends. A round may have room
+    /// only for its start.
     pub(super) async fn harvest(
         self: &Arc<Self>,
         trees: &[(LifeId, Tree)],
         (after, until): (Timestamp, Timestamp),
-    ) -> Result<Harvest> {
-        let most_bytes = MOST_ANSWER_BYTES.min(self.config.round_bytes / trees.len().max(1));
-        let ask = async |&(life, tree): &(LifeId, Tree), after, most_bytes| {
+        yields: &mut Yields,
+    ) -> Result<(Vec<Note>, Timestamp)> {
+        let ask = async |&(life, tree): &(LifeId, Tree)| {
+            let most_bytes = yields.room_for(tree, trees.len(), self.config.round_bytes);
             let reaping = Reaping { tree, after, until, most_bytes };
             match self.ask_other(life, |number| Message::Reap(number, reaping)).await? {
                 Some(Answer::Harvest(share)) => Ok(share),
                 _ => self.reap(reaping).await,
             }
         };
-        let mut shares = try_join_all(trees.iter().map(|it| ask(it, after, most_bytes))).await?;
-        // The round ends where the first share does. If a few lives do all the work, that leaves most of its room empty.
-        let enough = MOST_ANSWER_BYTES.min(self.config.round_bytes) / 2;
-        for _ in 0..MOST_TOP_UPS {
-            let first = shares.iter().enumerate().min_by_key(|(_, share)| share.until);
-            let Some((index, end)) = first.map(|(index, share)| (index, share.until)) else {
-                break;
-            };
-            let kept = shares.iter().flat_map(|share| share.notes.range(..=end));
-            if end == until || kept.map(|(_, note)| size(note)).sum::<usize>() >= enough {
-                break;
-            }
-            rare!("feed: a busy life's share of a round is topped up");
-            let more = ask(&trees[index], end, enough).await?;
-            shares[index].until = more.until;
-            shares[index].notes.extend(more.notes);
+        let shares = try_join_all(trees.iter().map(ask)).await?;
+        let until = shares.iter().map(|it| it.until).fold(until, Ord::min);
+        let mut all = Vec::with_capacity(shares.iter().map(|it| it.notes.len()).sum());
+        yields.0.clear();
+        for (share, &(_, tree)) in shares.into_iter().zip(trees) {
+            let start = all.len();
+            all.extend(share.notes.into_values().take_while(|note| note.committed <= until));
+            yields.0.insert(tree, all[start..].iter().map(size).sum());
+            baton_host::yield_now().await;
         }
-        let mut all = Harvest::empty(shares.iter().map(|it| it.until).fold(until, Ord::min));
-        for note in shares.into_iter().flat_map(|it| it.notes.into_values()) {
-            if note.committed <= all.until {
-                all.add(note)?;
-            }
-        }
-        Ok(all)
+        all.sort_by_cached_key(|note| note.committed);
+        // See `Harvest::add`.
+        let are_apart = all.is_sorted_by(|a, b| a.committed < b.committed);
+        are_apart.then_some((all, until)).ok_or(Error::SnapshotTooOld)
     }
 
     /// `None` if this life must do the work itself, since the other is no member, or is this one.

@@ -23,20 +23,26 @@
 //! - `store`: the feed's tree, with its head and the stream.
 //! - `round`: sealing.
 //! - `setbacks`: what a failed round or a full disk costs.
-//! - `harvest`: how a round collects its notes.
-//! - `sums`: how a round finds the rows of additions.
+//! - `lots`: what a round appends, which is gathered ahead of it.
+//! - `harvest`: how a lot's notes are collected.
+//! - `sums`: how its additions get their rows.
+//! - `past_rows`: how such a row is read.
+//! - `backlog`: how much is not sealed yet.
 //! - `slots`: making, holding, advancing and losing slots.
 //! - `cursor`: reading the stream.
 //! - `erasing`: what a purge wipes.
 //! - `salvage`: what is saved of a damaged stream.
 //! - `duties`: what each life does in the background. While the feed is off, that is nothing.
 
+mod backlog;
 mod cursor;
 mod duties;
 mod erasing;
 mod harvest;
+mod lots;
 mod note;
 mod notebooks;
+mod past_rows;
 mod round;
 mod salvage;
 mod setbacks;
@@ -44,13 +50,14 @@ mod slots;
 mod store;
 mod sums;
 
+pub use backlog::Unsealed;
 pub use cursor::{Cursor, Item};
-pub(crate) use duties::Duties;
+pub(crate) use duties::{Duties, worker_for_feed};
 pub(crate) use harvest::{Harvest, Reaping};
 pub(crate) use note::{Draft, Extent};
+pub(crate) use past_rows::PastRow;
 pub use slots::{Claim, Loss, Refusal, Slot, Stage};
 pub use store::{Feed, Stamp};
-pub(crate) use sums::PastRow;
 
 /// An offset in the stream.
 pub type Position = u64;

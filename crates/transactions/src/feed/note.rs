@@ -8,6 +8,7 @@
 //! Numbers in keys are big-endian. Each value fits in a leaf, so a sealed note can be removed outside any
 //! transaction. Deleting it would leave versions for old snapshots, which each round would have to pass.
 
+use std::borrow::Cow;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ const KEPT_BYTES: usize = 32 << 10;
 const USUAL_BYTES: usize = 1 << 10;
 /// With its length, a record has at least eight bytes (rule 3).
 const LEAST_RECORD_BYTES: usize = 4;
+/// A longer row would cost each update more than its reading costs the few that an addition follows.
+const LONGEST_SUCCESSOR: usize = 256;
 const MOST_COVER_BYTES: usize = 32;
 /// The bit that a mark has in its length.
 const MARK: u32 = 1 << 31;
@@ -52,7 +55,7 @@ pub(crate) struct Draft {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Extent {
     stored: u64,
-    length: u64,
+    pub length: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -69,24 +72,33 @@ pub(super) struct Cover {
 /// What a round must know in order to keep rule 8.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Mark<'n> {
-    /// The row has got a new version, or has been deleted.
+    /// The row has got a new version, or has been deleted. A [`Successor`] may follow.
     Replaced { tree: Tree, key: &'n [u8] },
     /// In the stream, the row before the addition follows. See [`Transaction::record_addition`].
     Added { tree: Tree, key: &'n [u8], subject: u32, era: u64, terms: &'n [u8] },
 }
 
-pub(super) enum Part {
-    /// Some bytes of a record, its length included.
-    Plain(Bytes),
+/// A replaced row's new version, as it is stored. 0.9.0 writes none, and passes over it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Successor<'n> {
+    pub era: u64,
+    pub row: &'n [u8],
+}
+
+pub(super) enum Part<'p> {
+    /// Some bytes of records, their lengths included.
+    Plain(&'p [u8]),
     /// A whole one, without its length.
-    Mark(Bytes),
+    Mark(&'p [u8]),
 }
 
 /// Reads a note, which may be far longer than memory.
-pub(super) struct Parts {
-    pieces: Option<Scan>,
-    end: Option<Bytes>,
-    unread: Bytes,
+pub(super) struct Parts<'n> {
+    pieces: Option<Box<Scan>>,
+    end: Option<&'n [u8]>,
+    /// Some of the note, and how much of that has been given.
+    at_hand: Cow<'n, [u8]>,
+    given: usize,
     /// How much of the current record is yet to be given.
     plain: usize,
 }
@@ -169,9 +181,17 @@ impl Note {
         Ok(())
     }
 
-    pub fn parts(&self, statement: &Statement) -> Parts {
-        let pieces = (self.cover.stored > 0).then(|| pieces(statement, self.tree, self.xid, 0));
-        Parts { pieces, end: Some(self.end.clone()), unread: Bytes::new(), plain: 0 }
+    pub fn parts(&self, statement: &Statement) -> Parts<'_> {
+        let pieces = || Box::new(pieces(statement, self.tree, self.xid, 0));
+        let (pieces, end) = ((self.cover.stored > 0).then(pieces), Some(&self.end[..]));
+        Parts { pieces, end, at_hand: Cow::default(), given: 0, plain: 0 }
+    }
+}
+
+impl<'n> Successor<'n> {
+    /// From what follows a mark.
+    pub fn open(rest: &'n [u8]) -> Result<Option<Self>> {
+        (!rest.is_empty()).then(|| postcard::from_bytes(rest).map_err(|_| malformed())).transpose()
     }
 }
 
@@ -192,33 +212,43 @@ pub(super) fn first_of(bytes: &[u8]) -> Option<(bool, usize)> {
     Some((heading & MARK != 0, LENGTH_BYTES + (heading & !MARK) as usize))
 }
 
-impl Parts {
-    pub async fn next(&mut self) -> Result<Option<Part>> {
+impl Parts<'_> {
+    pub async fn next(&mut self) -> Result<Option<Part<'_>>> {
         loop {
-            match first_of(&self.unread).filter(|_| self.plain == 0) {
-                Some((false, whole)) => self.plain = whole,
-                Some((true, whole)) if whole <= self.unread.len() => {
-                    return Ok(Some(Part::Mark(self.unread.split_to(whole).slice(LENGTH_BYTES..))));
-                }
-                _ => {}
+            let start = self.given;
+            self.pass_records();
+            if self.given > start {
+                return Ok(Some(Part::Plain(&self.at_hand[start..self.given])));
+            } else if let Some((true, whole)) = first_of(&self.at_hand[start..])
+                && start + whole <= self.at_hand.len()
+            {
+                self.given += whole;
+                return Ok(Some(Part::Mark(&self.at_hand[start + LENGTH_BYTES..self.given])));
             }
-            if let length @ 1.. = self.plain.min(self.unread.len()) {
-                self.plain -= length;
-                return Ok(Some(Part::Plain(self.unread.split_to(length))));
-            }
+            let unread = &self.at_hand[std::mem::take(&mut self.given)..];
             if let Some(pieces) = &mut self.pieces
                 && let Some(piece) = Box::pin(pieces.next()).await?
             {
-                self.unread = [&self.unread, piece.value].concat().into();
+                self.at_hand = [unread, piece.value].concat().into();
                 continue;
             }
             self.pieces = None;
-            self.unread = match self.end.take() {
-                Some(end) if self.unread.is_empty() => end,
-                Some(end) => [&self.unread[..], &end].concat().into(),
-                None if self.plain + self.unread.len() == 0 => return Ok(None),
+            self.at_hand = match self.end.take() {
+                Some(end) if unread.is_empty() => end.into(),
+                Some(end) => [unread, end].concat().into(),
+                None if self.plain + unread.len() == 0 => return Ok(None),
                 None => return Err(malformed()),
             };
+        }
+    }
+
+    /// Goes on to the next mark, as far as the records before it are at hand.
+    fn pass_records(&mut self) {
+        loop {
+            let length = self.plain.min(self.at_hand.len() - self.given);
+            (self.given, self.plain) = (self.given + length, self.plain - length);
+            let Some((false, whole)) = first_of(&self.at_hand[self.given..]) else { return };
+            self.plain = whole;
         }
     }
 }
@@ -240,9 +270,23 @@ impl Transaction {
         self.extend_note(database, 0, write).await
     }
 
-    /// Call it for each update and delete of a row whose additions are recorded.
-    pub async fn record_replacement(&self, database: u32, tree: Tree, key: &[u8]) -> Result<()> {
-        self.record_mark(database, Mark::Replaced { tree, key }).await
+    /// Call it for each update and delete of a row whose additions are recorded. `new` may give the row that the key
+    /// now has, as it is stored, which saves reading that. The `era` is as for [`Self::record_addition`].
+    pub async fn record_replacement(
+        &self,
+        (database, era): (u32, u64),
+        (tree, key): (Tree, &[u8]),
+        new: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> Result<()> {
+        // A statement that changes many rows seldom meets one that is hot.
+        let new = (self.extent_of_note().stored == 0).then(new).flatten();
+        let write = |out: &mut Vec<u8>| {
+            baton_wire::encode(&Mark::Replaced { tree, key }, out);
+            if let Some(row) = new.as_deref().filter(|it| it.len() <= LONGEST_SUCCESSOR) {
+                baton_wire::encode(&Successor { era, row }, out);
+            }
+        };
+        self.extend_note(database, MARK, write).await
     }
 
     /// Readers will get it as an [`Item::Addition`](super::Item::Addition) of this subject. It must set no column, and
@@ -257,10 +301,6 @@ impl Transaction {
     ) -> Result<()> {
         self.0.note.borrow_mut().get_or_insert_default().has_additions = true;
         let mark = Mark::Added { tree, key, subject, era, terms: addition.terms() };
-        self.record_mark(database, mark).await
-    }
-
-    async fn record_mark(&self, database: u32, mark: Mark<'_>) -> Result<()> {
         self.extend_note(database, MARK, |out| baton_wire::encode(&mark, out)).await
     }
 

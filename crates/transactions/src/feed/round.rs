@@ -6,10 +6,11 @@ use baton_host::{planted, rare};
 use baton_model::{LifeId, Timestamp};
 use baton_tree::Tree;
 
+use super::lots::{Gatherer, Lot};
 use super::note::{self, Mark, Note, Part};
 use super::setbacks::Setback;
 use super::store::{COMMIT_BYTES, Feed, Stamp, afresh};
-use super::sums::Runs;
+use super::sums::Sums;
 use super::{Loss, Position, Stage};
 use crate::errands::receipts::commit;
 use crate::{Database, Isolation, Need, Result};
@@ -65,60 +66,22 @@ impl Feed {
         if is_restored { Ok(Vec::new()) } else { self.notes_to_harvest().await }
     }
 
-    /// Appends the notes that had committed by `now`, or the first of them. It counts their bytes beforehand.
-    async fn seal(
-        &mut self,
-        trees: &[(LifeId, Tree)],
-        now: Timestamp,
-        bytes: &mut u64,
-    ) -> Result<()> {
-        let harvest = self.transaction().node().harvest(trees, (self.head.sealed, now)).await?;
-        let mut notes = Vec::from_iter(harvest.notes.into_values());
-        *bytes = notes.iter().map(Note::length).sum();
-        if planted!("feed-sealed-in-order-of-ids") {
-            notes.sort_by_key(|note| note.xid);
+    async fn append_lot(&mut self, Lot { until, notes, lengths, mut sums, .. }: Lot) -> Result<()> {
+        let mut before = Vec::new();
+        for (note, length) in notes.into_iter().zip(lengths) {
+            self.append_note(&note, length, &mut sums, &mut before).await?;
         }
-        let mut rest = &notes[..];
-        while !rest.is_empty() {
-            rest = &rest[self.append_some(rest).await?..];
-        }
-        if harvest.until < now {
-            rare!("feed: a round leaves notes to the next");
-        }
-        self.head.sealed = harvest.until;
+        self.head.sealed = until;
         self.store_chunk().await
     }
 
-    /// Returns how many of the notes it has appended.
-    async fn append_some(&mut self, notes: &[Note]) -> Result<usize> {
-        let (mut runs, mut count) = (Runs::default(), 0);
-        while count < notes.len() && !runs.is_full() {
-            runs.survey(&self.statement, &notes[count]).await?;
-            count += 1;
-        }
-        let mut rows = runs.fetch(self.transaction().node()).await?;
-        // A transaction's stamp says where it ends, so each sum is made once ahead, for its length.
-        let mut trials = rows.clone();
-        for note in &notes[..count] {
-            let mut length = note.length();
-            if note.cover.has_additions {
-                let mut parts = note.parts(&self.statement);
-                while let Some(part) = parts.next().await? {
-                    length += runs.add(&mut trials, note.committed, &part)?.len() as u64;
-                }
-            }
-            self.append_note(note, length, |part| runs.add(&mut rows, note.committed, part))
-                .await?;
-        }
-        Ok(count)
-    }
-
-    /// `row_for` gives what follows a mark, and `length` counts that too.
+    /// `length` counts the rows that follow its marks, for which `before` is room.
     async fn append_note(
         &mut self,
         note @ Note { cover, .. }: &Note,
         length: u64,
-        mut row_for: impl FnMut(&Part) -> Result<Vec<u8>>,
+        sums: &mut Sums,
+        before: &mut Vec<u8>,
     ) -> Result<()> {
         let (first, head) = (self.end(), &mut self.head);
         head.number = head.number.wrapping_add(1).max(FIRST_NUMBER);
@@ -129,11 +92,11 @@ impl Feed {
         self.append(first, &stamp.to_bytes()).await?;
         let mut parts = note.parts(&self.statement);
         while let Some(part) = parts.next().await? {
-            match &part {
+            match part {
                 Part::Plain(bytes) => self.append(first, bytes).await?,
                 Part::Mark(mark) => {
-                    let row = row_for(&part)?;
-                    for bytes in [&Mark::heading(mark.len() + row.len())[..], mark, &row] {
+                    sums.add(&part, before)?;
+                    for bytes in [&Mark::heading(mark.len() + before.len())[..], mark, before] {
                         self.append(first, bytes).await?;
                     }
                 }
@@ -144,20 +107,36 @@ impl Feed {
         }
         self.append(first, &[0; COMMIT_BYTES]).await
     }
+
+    async fn finish_round(mut self) -> Result<()> {
+        self.save().await?;
+        commit(&self.statement).await?;
+        self.transaction().node().announce_round();
+        Ok(())
+    }
 }
 
 impl Database {
     /// Brings the stream up to a snapshot that is taken now, and does `then` in the last round's transaction.
     pub(super) async fn seal_and<T>(
         &self,
+        then: impl AsyncFnMut(&mut Feed) -> Result<T>,
+    ) -> Result<T> {
+        self.seal_to(None, &mut Gatherer::default(), then).await
+    }
+
+    /// The same up to a `goal`, if that is given. It makes at least one round.
+    pub(super) async fn seal_to<T>(
+        &self,
+        mut goal: Option<Timestamp>,
+        gatherer: &mut Gatherer,
         mut then: impl AsyncFnMut(&mut Feed) -> Result<T>,
     ) -> Result<T> {
-        let (mut goal, mut gap_at) = (None, None);
+        let mut gap_at = None;
         loop {
-            if let Some(done) =
-                afresh(async || Box::pin(self.round(&mut goal, &mut gap_at, &mut then)).await)
-                    .await?
-            {
+            let round =
+                async || Box::pin(self.round(gatherer, &mut goal, &mut gap_at, &mut then)).await;
+            if let Some(done) = afresh(round).await? {
                 return Ok(done);
             }
         }
@@ -166,6 +145,7 @@ impl Database {
     /// `None` if it takes another to reach the `goal`, which is the first one's snapshot.
     async fn round<T>(
         &self,
+        gatherer: &mut Gatherer,
         goal: &mut Option<Timestamp>,
         gap_at: &mut Option<Timestamp>,
         then: &mut impl AsyncFnMut(&mut Feed) -> Result<T>,
@@ -176,7 +156,12 @@ impl Database {
         let mut feed = transaction.lock_feed().await?;
         let (before, now, mut bytes) = (feed.head.sealed, feed.statement.snapshot().await?, 0);
         let (goal, trees) = (*goal.get_or_insert(now), feed.begin_round().await?);
-        if let Err(error) = feed.seal(&trees, now, &mut bytes).await {
+        let seal = async {
+            let lot = gatherer.gather(&feed.statement, &trees, before).await?;
+            bytes = lot.lengths.iter().sum();
+            feed.append_lot(lot).await
+        };
+        if let Err(error) = seal.await {
             transaction.rollback();
             match self.0.setback(&error).await {
                 Setback::Gap if gap_at.replace(before) != Some(before) => {
@@ -189,25 +174,51 @@ impl Database {
             return Err(error);
         }
         let done = if feed.head.sealed >= goal { Some(then(&mut feed).await?) } else { None };
-        feed.save().await?;
-        commit(&feed.statement).await?;
-        self.0.announce_round();
-        Ok(done)
+        feed.finish_round().await.map(|()| done)
+    }
+
+    /// The lot that follows the gatherer's last. `None` if no slot would get it.
+    pub(super) async fn gather_ahead(&self, gatherer: &mut Gatherer) -> Result<Option<Lot>> {
+        let statement = self.0.own_statement();
+        let Some(feed) = statement.transaction().feed().await? else { return Ok(None) };
+        let trees = feed.notes_to_harvest().await?;
+        if trees.is_empty() || feed.head.sealed > gatherer.reached {
+            return Ok(None);
+        }
+        gatherer.gather(&feed.statement, &trees, gatherer.reached).await.map(Some)
+    }
+
+    /// Makes a round of a lot that was gathered ahead. False if another has made one since, or a leap is due.
+    pub(super) async fn store_lot(&self, lot: Lot) -> Result<bool> {
+        let transaction = self.connect().begin(Isolation::ReadCommitted);
+        let _need = transaction.connection().declare_need(Need::Vital);
+        let mut feed = transaction.lock_feed().await?;
+        let is_next = feed.head.sealed == lot.after || planted!("feed-lot-is-stored-twice");
+        if !is_next || feed.may_have_gone_back() || feed.begin_round().await?.is_empty() {
+            rare!("feed: a lot is gathered in vain");
+            return Ok(false);
+        }
+        feed.append_lot(lot).await?;
+        feed.finish_round().await.map(|()| true)
     }
 
     /// The end of the stream, once that has every transaction which has been acknowledged so far (rule 6).
     pub async fn seal_feed(&self) -> Result<Position> {
         let transaction = self.connect().begin(Isolation::ReadCommitted);
-        let feed = transaction.feed().await?;
-        match feed.map(|feed| (feed.head.is_on || feed.may_have_gone_back(), feed.end())) {
-            Some((true, _)) if !planted!("feed-rule-6-position-is-stale") => {
-                drop(transaction);
-                self.seal_and(async |feed| Ok(feed.end())).await
+        let goal = match transaction.feed().await? {
+            Some(feed) if feed.may_have_gone_back() => None,
+            Some(feed) if feed.head.is_on && !planted!("feed-rule-6-position-is-stale") => {
+                Some(feed.statement.snapshot().await?)
             }
-            known => {
+            feed => {
                 transaction.connection().confirm().await?;
-                Ok(known.map_or_else(|| self.0.position_without_feed(), |(_, end)| end))
+                return Ok(feed.map_or_else(|| self.0.position_without_feed(), |it| it.end()));
             }
+        };
+        drop(transaction);
+        match goal {
+            Some(goal) if self.0.await_sealer(goal).await => Ok(self.known_end_of_feed()),
+            _ => self.seal_to(goal, &mut Gatherer::default(), async |feed| Ok(feed.end())).await,
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_host::{Instant, planted, rare};
 use baton_tree::Tree;
 
+use super::harvest::Yields;
 use super::note::{Mark, Part};
 use super::store::Feed;
 use super::{Loss, Slot, Stage};
@@ -81,14 +82,15 @@ impl Feed {
     /// Those of some trees whose rows a later round must read.
     async fn needed_among(&self, trees: &[Tree]) -> Result<Vec<Tree>> {
         let (notes, now) = (self.notes_to_harvest().await?, self.statement.snapshot().await?);
-        let (mut after, mut needed) = (self.head.sealed, Vec::new());
+        let (mut after, mut needed, mut yields) = (self.head.sealed, Vec::new(), Yields::default());
         while after < now {
-            let harvest = self.transaction().node().harvest(&notes, (after, now)).await?;
-            for note in harvest.notes.values().filter(|note| note.cover.has_additions) {
+            let (harvest, until) =
+                self.transaction().node().harvest(&notes, (after, now), &mut yields).await?;
+            for note in harvest.iter().filter(|note| note.cover.has_additions) {
                 let mut parts = note.parts(&self.statement);
                 while let Some(part) = parts.next().await? {
                     if let Part::Mark(mark) = part
-                        && let Mark::Added { tree, .. } = Mark::open(&mark)?.0
+                        && let Mark::Added { tree, .. } = Mark::open(mark)?.0
                         && trees.contains(&tree)
                         && !needed.contains(&tree)
                     {
@@ -96,7 +98,7 @@ impl Feed {
                     }
                 }
             }
-            after = harvest.until;
+            after = until;
         }
         Ok(needed)
     }

@@ -208,6 +208,7 @@ impl Feed {
     /// Drops the slots that nobody can use again, and loses those that are too far behind. `limit` says how far each
     /// database's may lag, or `None` if that is gone. The feed must be locked.
     pub async fn retain(&self, limit: impl Fn(u32) -> Option<u64>) -> Result<()> {
+        let unsealed = self.unsealed_bytes().await?;
         for slot in self.slots().await? {
             let is_tied = slot.is_temporary || slot.stage == Stage::Reserved;
             let is_orphan = is_tied && self.user_of(&slot).await?.is_none();
@@ -218,7 +219,7 @@ impl Feed {
                 }
                 continue;
             };
-            let is_due = |it: &Slot| it.lag(self.end()) > most;
+            let is_due = |it: &Slot| it.lag(self.end()) + unsealed > most;
             if slot.stage == Stage::Ready && is_due(&slot) {
                 self.lose(&slot.name, Loss::Lag, is_due).await?;
             }

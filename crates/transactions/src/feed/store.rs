@@ -128,6 +128,10 @@ fn chunk_key(end: Position) -> Vec<u8> {
     [&[CHUNKS][..], &end.to_be_bytes()].concat()
 }
 
+pub(super) fn end_of_chunk(key: &[u8]) -> Result<Position> {
+    key.last_chunk().copied().map(u64::from_be_bytes).ok_or_else(malformed)
+}
+
 fn draw_leap() -> Position {
     LEAP + baton_host::random_u64() % LEAP
 }
@@ -339,7 +343,7 @@ impl Feed {
         let mut chunks = self.chunks(from).without_big_values();
         for count in 0..CHUNKS_FREED_AT_ONCE {
             let Some(chunk) = chunks.next().await? else { return Ok(true) };
-            let end = u64::from_be_bytes(*chunk.key.last_chunk().ok_or_else(malformed)?);
+            let end = end_of_chunk(chunk.key)?;
             if count == 0 {
                 *freed.lock() = end - 1;
             }

@@ -1,170 +1,210 @@
 //! Gives each addition the row that it was added to, in the order of the commits (rule 8).
 //!
-//! An adder never sees its row, so its note has only a [`Mark`]. A round reads the row as it was just before the
-//! first such commit, and carries it through the following ones. That is one *run*. It ends where another writer has
-//! marked the row as replaced, or where the table's writers may have stopped marking for a while.
-//!
-//! A row is read on the node that is likely to have its leaf, so that a hot leaf stays where it is.
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
+//! An adder never sees its row, so its note has only a [`Mark`]. The row is read as it was just before the first such
+//! commit, and carried through the following ones, from lot to lot. That is a *run*. It ends where another writer has
+//! marked the row as replaced, or where the table's writers may have stopped marking for a while. A mark that has the
+//! new row begins the next run, so a hot row is read only once, however far behind the feed is.
 
 use baton_host::{planted, rare};
 use baton_model::{HashMap, LifeId, Timestamp};
 use baton_tree::Tree;
 use bytes::Bytes;
-use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 
-use super::note::{Mark, Note, Part, malformed};
-use crate::database::NodeState;
-use crate::peers::{Answer, Message};
+use super::PastRow;
+use super::note::{Mark, Note, Part, Successor, malformed};
 use crate::row::addition::add_terms;
-use crate::row::read::{Reader, Viewpoint};
+use crate::row::fit::max_inline;
 use crate::spans::Key;
-use crate::{Error, Result, Statement};
+use crate::{Result, Statement};
 
-/// A round takes its notes in batches with about this many runs. Each has a row that fits in a leaf.
-const MOST_RUNS: usize = 8192;
-/// A node works on several such lists at once, and fetches so many leaves of each side by side.
-const ROWS_PER_QUESTION: usize = 128;
-const LEAVES_AT_ONCE: usize = 16;
+/// What a row takes in memory besides its bytes.
+const ROW_OVERHEAD: usize = 128;
 
-/// A row as it was at some time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PastRow {
-    tree: Tree,
-    key: Bytes,
-    as_of: Timestamp,
-}
+type RowId = (Tree, Key);
 
-/// The runs of one row.
+/// The rows whose runs may go on, as the notes so far have left them.
 #[derive(Default)]
-struct Track {
-    /// Each one's first commit, and its number.
-    runs: smallvec::SmallVec<[(Timestamp, usize); 1]>,
-    /// The era of the last one, unless that has ended.
-    era: Option<u64>,
+pub(super) struct Carried {
+    rows: HashMap<RowId, CarriedRow>,
+    bytes: usize,
+    /// The longest row that was read of each tree.
+    longest: HashMap<Tree, usize>,
 }
 
-/// The runs of a batch of notes.
-#[derive(Default)]
-pub(super) struct Runs {
-    tracks: HashMap<(Tree, Key), Track>,
-    /// What each starts from, and where its first addition was made.
-    starts: Vec<(PastRow, LifeId)>,
+struct CarriedRow {
+    era: u64,
+    row: Vec<u8>,
+    /// Carrying it has saved a reading since rows were last shed.
+    has_served: bool,
 }
 
-impl Runs {
+impl Carried {
+    fn weigh((_, key): &RowId, carried: &CarriedRow) -> usize {
+        ROW_OVERHEAD + key.len() + carried.row.len()
+    }
+
+    fn take(&mut self, id: &RowId) -> Option<CarriedRow> {
+        self.rows.remove(id).inspect(|it| self.bytes -= Self::weigh(id, it))
+    }
+
+    /// It must not be there yet.
+    fn put(&mut self, id: RowId, carried: CarriedRow) {
+        self.bytes += Self::weigh(&id, &carried);
+        self.rows.insert(id, carried);
+    }
+
+    fn shed_beyond(&mut self, most_bytes: usize) {
+        if self.bytes <= most_bytes {
+            return;
+        }
+        rare!("feed: carried rows are shed");
+        while self.bytes > most_bytes / 2 {
+            self.rows.retain(|_, it| std::mem::take(&mut it.has_served));
+            self.bytes = self.rows.iter().map(|(id, it)| Self::weigh(id, it)).sum();
+        }
+        self.longest.retain(|tree, _| self.rows.keys().any(|id| id.0 == *tree));
+    }
+}
+
+/// The rows of a lot's runs, and the run of each of its additions.
+#[derive(Clone, Default)]
+pub(super) struct Sums {
+    rows: Vec<Vec<u8>>,
+    runs: Vec<u32>,
+    /// How many of the additions have been made.
+    made: usize,
+}
+
+impl Sums {
+    /// Call it for each part of each note in turn. For an addition, it puts the row before that in `before`.
+    pub fn add(&mut self, part: &Part, before: &mut Vec<u8>) -> Result<()> {
+        before.clear();
+        let Part::Mark(mark) = part else { return Ok(()) };
+        let Mark::Added { terms, .. } = Mark::open(mark)?.0 else { return Ok(()) };
+        let row = &mut self.rows[*self.runs.get(self.made).ok_or_else(malformed)? as usize];
+        self.made += 1;
+        before.extend_from_slice(row);
+        add_terms(terms, row)
+    }
+}
+
+/// A run that has not ended.
+struct Open {
+    era: u64,
+    run: u32,
+    was_carried: bool,
+}
+
+/// Finds the runs of a lot.
+pub(super) struct Survey<'s> {
+    statement: &'s Statement,
+    /// No row is both carried and open.
+    carried: &'s mut Carried,
+    open: HashMap<RowId, Open>,
+    sums: Sums,
+    /// The rows that must be read, each with its adder, and their runs.
+    wanted: Vec<(PastRow, LifeId)>,
+    waiting: Vec<u32>,
+    /// About how much memory the runs will take.
+    bytes: usize,
+}
+
+impl<'s> Survey<'s> {
+    pub fn new(statement: &'s Statement, carried: &'s mut Carried) -> Self {
+        let (open, sums, wanted, waiting, bytes) = Default::default();
+        Self { statement, carried, open, sums, wanted, waiting, bytes }
+    }
+
+    fn most_bytes(&self) -> usize {
+        self.statement.transaction().node().config.round_bytes / 2
+    }
+
     pub fn is_full(&self) -> bool {
-        self.starts.len() >= MOST_RUNS
+        self.bytes > self.most_bytes()
     }
 
     /// Call it for each note in turn.
-    pub async fn survey(&mut self, statement: &Statement, note: &Note) -> Result<()> {
-        if self.starts.is_empty() && !note.cover.has_additions {
-            return Ok(());
+    pub async fn take(&mut self, note: &Note) -> Result<()> {
+        if !note.cover.has_additions {
+            if note.cover.stored > 0 {
+                // It costs less to read the rows again than to search so long a note for them.
+                (self.open, *self.carried) = Default::default();
+            }
+            if self.open.is_empty() && self.carried.rows.is_empty() {
+                return Ok(());
+            }
         }
-        let mut parts = note.parts(statement);
+        let mut parts = note.parts(self.statement);
         while let Some(part) = parts.next().await? {
             let Part::Mark(mark) = part else { continue };
-            match Mark::open(&mark)?.0 {
-                Mark::Replaced { .. } if planted!("feed-rule-8-run-passes-an-update") => {}
-                Mark::Replaced { tree, key } => {
-                    if let Some(track) = self.tracks.get_mut(&(tree, key.into())) {
-                        rare!("feed: an update ends a run of additions");
-                        track.era = None;
-                    }
+            match Mark::open(mark)? {
+                (Mark::Replaced { .. }, _) if planted!("feed-rule-8-run-passes-an-update") => {}
+                (Mark::Replaced { tree, key }, rest) => {
+                    self.replace((tree, key.into()), Successor::open(rest)?);
                 }
-                Mark::Added { tree, key, era, .. } => {
-                    let era = if planted!("feed-rule-8-run-passes-an-era") { 0 } else { era };
-                    let track = self.tracks.entry((tree, key.into())).or_default();
-                    if track.era.replace(era) != Some(era) {
-                        track.runs.push((note.committed, self.starts.len()));
-                        let (key, as_of) =
-                            (Bytes::copy_from_slice(key), Timestamp(note.committed.0 - 1));
-                        self.starts.push((PastRow { tree, key, as_of }, note.xid.life()));
-                    }
-                }
+                (Mark::Added { tree, key, era, .. }, _) => self.add(note, (tree, key.into()), era),
             }
         }
         Ok(())
     }
 
-    /// The row that each run starts from.
-    pub async fn fetch(&self, node: &Arc<NodeState>) -> Result<Vec<Vec<u8>>> {
-        let mut by_life = BTreeMap::<_, Vec<_>>::new();
-        for (run, (row, adder)) in self.starts.iter().enumerate() {
-            let life = node.addition_target(row.tree, &row.key).map_or(*adder, |it| it.home);
-            by_life.entry(life).or_default().push(run);
+    fn replace(&mut self, id: RowId, successor: Option<Successor<'_>>) {
+        if self.open.remove(&id).is_none() && self.carried.take(&id).is_none() {
+            return;
         }
-        let lists = by_life
-            .iter()
-            .flat_map(|(&life, runs)| runs.chunks(ROWS_PER_QUESTION).map(move |it| (life, it)));
-        let answers = lists.map(|(life, runs)| async move {
-            let wanted = Vec::from_iter(runs.iter().map(|&run| self.starts[run].0.clone()));
-            node.ask_for_past_rows(life, wanted).await.map(|rows| runs.iter().zip(rows))
+        rare!("feed: an update ends a run of additions");
+        if let Some(Successor { era, row }) = successor {
+            self.carried.put(id, CarriedRow { era, row: row.to_vec(), has_served: false });
+        }
+    }
+
+    fn add(&mut self, note: &Note, id: RowId, era: u64) {
+        let is_of_era = |other| other == era || planted!("feed-rule-8-run-passes-an-era");
+        if let Some(open) = self.open.get(&id).filter(|it| is_of_era(it.era)) {
+            return self.sums.runs.push(open.run);
+        }
+        let run = self.sums.rows.len() as u32;
+        let row = self.carried.take(&id).filter(|it| is_of_era(it.era)).map(|it| it.row);
+        let length = row.as_ref().map(Vec::len).unwrap_or_else(|| {
+            let (key, as_of) = (Bytes::copy_from_slice(&id.1), Timestamp(note.committed.0 - 1));
+            self.wanted.push((PastRow { tree: id.0, key, as_of }, note.xid.life()));
+            self.waiting.push(run);
+            let at_most = || max_inline(self.statement.transaction().node().forest().limits());
+            self.carried.longest.get(&id.0).copied().unwrap_or_else(at_most)
         });
-        let mut rows = vec![Vec::new(); self.starts.len()];
-        for (&run, row) in try_join_all(answers).await?.into_iter().flatten() {
-            rows[run] = row.into();
+        self.bytes += ROW_OVERHEAD + id.1.len() + length;
+        self.open.insert(id, Open { era, run, was_carried: row.is_some() });
+        self.sums.rows.push(row.unwrap_or_default());
+        self.sums.runs.push(run);
+    }
+
+    /// For the notes that it has taken. Also returns each one's length in the stream.
+    pub async fn finish(mut self, notes: &[Note]) -> Result<(Sums, Vec<u64>)> {
+        let transaction = self.statement.transaction();
+        let rows = transaction.node().fetch_past_rows(&self.wanted).await?;
+        for ((row, run), (wanted, _)) in rows.into_iter().zip(&self.waiting).zip(&self.wanted) {
+            let longest = self.carried.longest.entry(wanted.tree).or_default();
+            *longest = row.len().max(*longest);
+            self.sums.rows[*run as usize] = row.into();
         }
-        Ok(rows)
-    }
-
-    /// For a part of the note that committed `at`. If it is an addition, this returns the row before it.
-    pub fn add(&self, rows: &mut [Vec<u8>], at: Timestamp, part: &Part) -> Result<Vec<u8>> {
-        let Part::Mark(mark) = part else { return Ok(Vec::new()) };
-        let Mark::Added { tree, key, terms, .. } = Mark::open(mark)?.0 else {
-            return Ok(Vec::new());
-        };
-        let runs = &self.tracks.get(&(tree, key.into())).ok_or_else(malformed)?.runs;
-        let &(_, run) =
-            runs[..runs.partition_point(|it| it.0 <= at)].last().ok_or_else(malformed)?;
-        let before = rows[run].clone();
-        add_terms(terms, &mut rows[run]).map(|()| before)
-    }
-}
-
-impl NodeState {
-    async fn ask_for_past_rows(
-        self: &Arc<Self>,
-        life: LifeId,
-        wanted: Vec<PastRow>,
-    ) -> Result<Vec<Bytes>> {
-        match self.ask_other(life, |number| Message::PastRows(number, wanted.clone())).await {
-            Ok(Some(Answer::Rows(rows))) if rows.len() == wanted.len() => Ok(rows),
-            // A node of 0.9.0 says that of a table that has taken another's name, too.
-            Err(error) if error != Error::SnapshotTooOld => Err(error),
-            _ => self.read_past_rows(wanted).await,
-        }
-    }
-
-    /// Their times must be past what is sealed, so that rule 1 has kept them.
-    pub(crate) async fn read_past_rows(
-        self: &Arc<Self>,
-        wanted: Vec<PastRow>,
-    ) -> Result<Vec<Bytes>> {
-        self.until_open().await;
-        let (statement, mut rows) = (self.own_statement(), Vec::with_capacity(wanted.len()));
-        // This life then knows the times of all its commits up to theirs.
-        statement.snapshot().await?;
-        for (index, &PastRow { tree, ref key, as_of }) in wanted.iter().enumerate() {
-            if index % LEAVES_AT_ONCE == 0 {
-                let fetch =
-                    async |row: &PastRow| self.forest().read(row.tree, &row.key).await.map(drop);
-                try_join_all(wanted[index..].iter().take(LEAVES_AT_ONCE).map(fetch)).await?;
+        // A transaction's stamp says where it ends, so each sum is made once ahead, for its length.
+        let (mut trial, mut before) = (self.sums.clone(), Vec::new());
+        let mut lengths = Vec::from_iter(notes.iter().map(Note::length));
+        for (note, length) in notes.iter().zip(&mut lengths).filter(|it| it.0.cover.has_additions) {
+            let mut parts = note.parts(self.statement);
+            while let Some(part) = parts.next().await? {
+                trial.add(&part, &mut before)?;
+                *length += before.len() as u64;
             }
-            let mut reader = Reader::new(statement.transaction(), Viewpoint::others_as_of(as_of));
-            // A birth hides only from statements what a tree had under another name, so it doesn't count here.
-            let leaf = self.forest().read(tree, key).await?;
-            let is_unborn =
-                planted!("feed-rule-9-birth-counts-as-a-gap") && self.births.is_after(tree, as_of);
-            if leaf.pruned() > as_of || is_unborn {
-                return Err(Error::SnapshotTooOld);
-            }
-            rows.push(reader.row_in(tree, &leaf, key).await?.ok_or_else(malformed)?.value.into());
+            transaction.connection().pace().await?;
         }
-        statement.transaction().connection().confirm().await.map(|()| rows)
+        let most_bytes = self.most_bytes();
+        for (id, Open { era, run, was_carried }) in self.open {
+            let row = std::mem::take(&mut trial.rows[run as usize]);
+            self.carried.put(id, CarriedRow { era, row, has_served: was_carried });
+            transaction.connection().pace().await?;
+        }
+        self.carried.shed_beyond(most_bytes);
+        Ok((self.sums, lengths))
     }
 }

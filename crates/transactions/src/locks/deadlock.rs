@@ -101,8 +101,10 @@ fn may_be_victim(start: &Edge, chain: &[Edge]) -> bool {
     // A line's head is no use as a victim, since the next would take over its wait.
     let is_in_line = |edge: &Edge| matches!(edge.on, Party::Line(..));
     let mut others = before().zip(chain).filter(|(waiter, _)| !is_in_line(waiter));
-    !chain.last().is_some_and(is_in_line)
-        && (!start.has_looked || others.all(|(_, edge)| edge.has_looked))
+    // Even a first look leaves the cycle to one that has just closed it, and will look sooner after that.
+    let is_next =
+        |edge: &Edge| !edge.has_looked && (start.has_looked || edge.patience < start.patience);
+    !chain.last().is_some_and(is_in_line) && !others.any(|(_, edge)| is_next(edge))
 }
 
 struct Waiting<'s>(&'s Session);

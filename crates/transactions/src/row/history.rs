@@ -14,6 +14,7 @@ use baton_tree::{Tree, TreeError, TreeId, slab_room};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use crate::commit::knowledge::LATEST;
 use crate::database::NodeState;
 use crate::row::annex::Annex;
 use crate::row::cell::{Cell, Kind, Spill};
@@ -84,9 +85,9 @@ impl NodeState {
         older.encode(&mut encoded);
         let (horizon, mut trails) = (self.horizon.get(), self.history.trails.lock());
         let mut trail = older.spill.map(|_| trails.of(row, horizon));
-        if let Some(shortcut) =
-            trail.as_mut().and_then(|it| it.next(&older)).filter(|it| it.earliest > horizon)
-        {
+        let shortcut =
+            trail.as_mut().and_then(|it| it.next(cell, |xid| self.standing(xid, LATEST)));
+        if let Some(shortcut) = shortcut.filter(|it| it.earliest > horizon) {
             let len = encoded.len();
             shortcut.encode(&mut encoded);
             encoded.rotate_left(len);
@@ -100,7 +101,7 @@ impl NodeState {
                 generation: place.generation,
                 offset: place.used,
             };
-            trail.advance(Shortcut { to, earliest: superseded });
+            trail.advance(to, cell, last_kept);
         }
         drop(trails);
 

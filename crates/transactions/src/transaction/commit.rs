@@ -33,7 +33,7 @@ impl Transaction {
                 .await?
                 .map_err(Error::from)?;
         }
-        let has_note = self.0.note.borrow().is_some();
+        let (has_note, note) = (self.0.note.borrow().is_some(), self.extent_of_note());
         let _notebook = if has_note { Some(Box::pin(self.finish_note()).await?) } else { None };
         self.settle_posts(None, None).await?;
         if self.0.posts.borrow().are_any_under_way()
@@ -58,7 +58,7 @@ impl Transaction {
             ..self.0.writes.take()
         };
         let (at, writes) = node.pipeline.commit(writer.clone(), writes).await?;
-        has_note.then(|| node.feed.note_commit());
+        has_note.then(|| node.feed.note_commit(at, note.length));
         // It has committed, whatever becomes of its stamps.
         let _ = node.life.until_ended(writes.stamp(node, at)).await;
         connection.note(Event::Commit);

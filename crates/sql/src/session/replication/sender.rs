@@ -1,5 +1,6 @@
 //! `START_REPLICATION`: sends a slot's stream, and stores what the consumer confirms.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -13,6 +14,8 @@ use baton_transactions::feed::{Claim, Cursor, Position};
 use baton_values::{Oid, Result, sql_error};
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
+use futures::future::{Either, select};
+use tokio::sync::Notify;
 
 use crate::environment::Environment;
 use crate::replication::{Plugin, no_publication, refusal, require_right};
@@ -32,6 +35,41 @@ const FLUSH_BYTES: usize = 128 << 10;
 /// It takes this many items between two looks at its client, even if none is to be sent.
 const ITEMS_PER_TURN: usize = 2048;
 
+/// What the consumer has confirmed. It is stored beside the sending, which waits for no commit.
+#[derive(Default)]
+struct Confirmations {
+    highest: Cell<Position>,
+    stored: Cell<Position>,
+    has_risen: Notify,
+}
+
+impl Confirmations {
+    fn hear(&self, position: Position) {
+        if position > self.highest.get() {
+            self.highest.set(position);
+            self.has_risen.notify_one();
+        }
+    }
+
+    async fn store(&self, env: &Environment, claim: &Claim) -> Result<()> {
+        let highest = self.highest.get();
+        if highest > self.stored.get() {
+            env.on_feed(claim.confirm(highest)).await?.map_err(|it| refusal(claim.name(), it))?;
+            self.stored.set(highest);
+        }
+        Ok(())
+    }
+
+    /// It ends only with an error.
+    async fn keep_storing(&self, env: &Environment, claim: &Claim) -> Outcome {
+        loop {
+            baton_host::sleep(CONFIRMATION_SPACING).await;
+            self.has_risen.notified().await;
+            self.store(env, claim).await?;
+        }
+    }
+}
+
 struct Sender<'s> {
     env: &'s Environment,
     runner: &'s Runner,
@@ -40,9 +78,7 @@ struct Sender<'s> {
     plugin: Plugin,
     /// Whether each table that it has looked up since the last fetch has row security.
     secured: HashMap<Oid, bool>,
-    /// The consumer's highest confirmation, and the last that was stored, with its time.
-    confirmed: Position,
-    stored: (Position, Instant),
+    confirmations: &'s Confirmations,
     /// What the last keepalive said, and when.
     told: (Position, Instant),
     checked_at: Instant,
@@ -103,18 +139,9 @@ impl Sender<'_> {
             if let Ok(Frame::Status { flushed, wants_reply, .. }) =
                 Frame::decode(self.heard.split_to(length).freeze())
             {
-                self.confirmed = self.confirmed.max(flushed.0);
+                self.confirmations.hear(flushed.0);
                 self.owes_reply |= wants_reply;
             }
-        }
-        Ok(())
-    }
-
-    async fn store_confirmation(&mut self) -> Result<()> {
-        if self.confirmed > self.stored.0 {
-            let stored = self.env.on_feed(self.claim.confirm(self.confirmed)).await?;
-            stored.map_err(|it| refusal(self.claim.name(), it))?;
-            self.stored = (self.confirmed, now());
         }
         Ok(())
     }
@@ -132,7 +159,9 @@ impl Sender<'_> {
     }
 
     async fn fill(&mut self) -> Result<bool> {
-        self.secured.clear();
+        if !self.cursor.has_more_at_hand() {
+            self.secured.clear();
+        }
         self.env.on_feed(self.cursor.fill()).await?.map_err(|it| refusal(self.claim.name(), it))
     }
 
@@ -149,7 +178,7 @@ impl Sender<'_> {
                 if let Some(table) = described {
                     self.look_up(table).await?;
                 }
-            } else if client.buffered() > 0 {
+            } else if client.buffered() > 0 && !self.cursor.has_more_at_hand() {
                 break;
             } else if !self.fill().await? {
                 self.is_caught_up = true;
@@ -178,15 +207,6 @@ impl Sender<'_> {
         }
         Ok(())
     }
-
-    /// When there is something to do, though nothing has happened.
-    fn next_duty(&self) -> Instant {
-        let check = self.checked_at + CHECK_PERIOD;
-        match self.confirmed > self.stored.0 {
-            true => check.min(self.stored.1 + CONFIRMATION_SPACING),
-            false => check,
-        }
-    }
 }
 
 impl Conversation<'_> {
@@ -200,6 +220,7 @@ impl Conversation<'_> {
         env.connection.start_request(None);
         self.link.reply(Reply::CopyBoth);
         self.link.flush().await?;
+        let confirmations = Confirmations::default();
         let mut sender = Sender {
             env,
             runner: self.runner,
@@ -207,8 +228,7 @@ impl Conversation<'_> {
             cursor,
             plugin,
             secured: HashMap::default(),
-            confirmed: 0,
-            stored: (0, now()),
+            confirmations: &confirmations,
             told: (0, now()),
             checked_at: now(),
             heard: BytesMut::new(),
@@ -218,14 +238,19 @@ impl Conversation<'_> {
             is_caught_up: false,
             frame: Vec::new(),
         };
-        let sent = self.keep_sending(&mut sender).await;
+        let sent = {
+            let sending = pin!(self.keep_sending(&mut sender));
+            let (Either::Left((sent, _)) | Either::Right((sent, _))) =
+                select(pin!(confirmations.keep_storing(env, &claim)), sending).await;
+            sent
+        };
         // A consumer that hangs up right behind its last confirmation relies on that too.
         while let Some(Request::CopyData(status)) =
             self.link.requests.pop_front_if(|it| matches!(it, Request::CopyData(_)))
         {
             let _over_anyway = sender.hear(&status);
         }
-        let stored = sender.store_confirmation().await;
+        let stored = confirmations.store(env, &claim).await;
         sent.and(Ok(stored?))?;
         self.link.reply(Reply::CopyDone);
         self.link.reply(Reply::CommandComplete("COPY 0"));
@@ -252,9 +277,6 @@ impl Conversation<'_> {
                     "its consumer has been silent for wal_sender_timeout",
                 )));
             }
-            if sender.stored.1.elapsed() >= CONFIRMATION_SPACING {
-                sender.store_confirmation().await?;
-            }
             if sender.checked_at.elapsed() >= CHECK_PERIOD {
                 block.enter()?;
                 env.access.refresh().await?;
@@ -273,8 +295,10 @@ impl Conversation<'_> {
     /// Sends and receives until the sender has something to do. Says whether all has been sent.
     async fn await_turn(&mut self, sender: &Sender<'_>) -> Outcome<bool> {
         let env = &self.runner.env;
-        let (mut duty, mut more) =
-            (baton_host::sleep_until(sender.next_duty()), pin!(sender.cursor.until_more()));
+        let (mut duty, mut more) = (
+            baton_host::sleep_until(sender.checked_at + CHECK_PERIOD),
+            pin!(sender.cursor.until_more()),
+        );
         let turn = poll_fn(|cx| {
             env.local.handle.waker.register(cx.waker());
             check_signal(env)?;
