@@ -30,7 +30,7 @@ At first a published table took no additions, so that each row in the stream was
 | The adder reads its row | It would fetch the hot leaf, and still not know which additions will commit first. Not built. |
 | The round reads the row before each addition | Each read goes back through all later ones, which is quadratic in the lag. Not built. |
 | Every update carries its stored row too, so that the round never reads again | It doubles the notes. An update only marks its key instead, and the next addition is read anew. |
-| The sealer keeps the rows from round to round | It saves a read of each hot row every 20 ms, but must know of every change that leaves no note. Not built. |
+| The sealer keeps the rows from round to round | It saves a read of each hot row every 20 ms, but must know of every change that leaves no note. It was [built later](a-feed-that-keeps-up.md), with short rows in their updates' marks. |
 | The sealer spells the rows | Any node makes rounds, with no catalog. The sender spells them by a layout that the note has. |
 
 Three things followed. A dropped tree must outlast the next round. A table that was out of its publications has had unmarked updates, so its definition counts such changes, and a new count ends a run. And rows must be short, or one transaction could fill the sealer's memory.
