@@ -2,6 +2,7 @@
 //!
 //! A definition is read only after its lock is held, and is cached under the version that the lock
 //! showed. It can therefore be newer than that version, which costs a reload, but never older.
+//! That goes for a [guess](Transaction::guess) too, whose locks wait for nobody.
 //! Once a transaction changes a definition it uses a cache of its own, so that nothing
 //! uncommitted reaches other sessions.
 

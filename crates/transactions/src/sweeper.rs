@@ -113,6 +113,11 @@ impl Sweeper {
         }
     }
 
+    /// The vacuum finds a lost sheet without reading its tree's rows, so this marks no tree.
+    pub fn free_sheet_after(&self, at: Timestamp, tree: Tree, id: OverflowId) {
+        self.note_value(|values| values.unneeded.extend([(at, tree, id)]));
+    }
+
     /// The transaction that stored the value must have ended.
     pub fn check_value(&self, tree: Tree, id: OverflowId) {
         self.note_value(|values| values.doubtful.push((tree, id)));

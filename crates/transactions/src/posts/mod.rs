@@ -73,7 +73,7 @@ pub enum Posted {
 /// Lets an addition pass the signs of the line in which it has a turn.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pass {
-    /// Or one that has ended, or the sender's own ID if it knows of none.
+    /// Or one that has ended, or from level 4 the sender's own ID if it knows of none.
     pub line: Xid,
     /// A waiter in that line would keep additions out.
     pub has_locker: bool,

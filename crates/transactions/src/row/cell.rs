@@ -5,14 +5,14 @@
 //!
 //! | Item | Tag | Then |
 //! | --- | --- | --- |
-//! | Heading | `1 1 0 1 0 0 0 0` | the number of mentions, if there are any |
+//! | Heading | `1 1 0 1 0 0 0 0` | the length of the mentions, if there are any |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
 //! | Addition | `1 1 0 0 0 0 1 sets` | turn if it sets, life, serial number, step, terms |
-//! | Mention | `1 1 0 1 0 0 0 1` | a [sheet] of further additions (12), a bit for each that is pending |
 //! | Slip | `1 1 0 0 0 1 0 sets` | turn if it sets, its version's timestamp, how much earlier its own is, terms |
 //! | Winner | `1 1 0 0 0 1 1 0` | column, timestamp, turn |
 //! | Spill | `1 1 0 0 slips 0 0 rekeyed` | block (8), generation (8), offset, last break |
+//! | Mention | `1 1 0 1 0 0 0 1` | a [sheet] of further additions (12), a bit for each that is pending |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
 //!
@@ -48,6 +48,8 @@ const DELTA: u8 = 0x10;
 const OVERFLOW: u8 = 0x20;
 const RECIPE: u8 = 0x30;
 
+/// About the least that an addition takes.
+const USUAL_ADDITION: usize = 13;
 /// The most that a version takes besides the bytes of its value.
 pub const VERSION_OVERHEAD: usize = 24;
 
@@ -255,9 +257,9 @@ impl<'a> Cell<'a> {
     /// It refuses a cell that has sheets, so that nobody overlooks their additions. See [`Self::parse_with`].
     #[inline]
     pub fn parse(stored: &'a [u8]) -> Result<Self> {
-        match sheet::count(stored) {
-            0 => Self::parse_head(stored),
-            _ => Err(Error::malformed("row with sheets")),
+        match sheet::has_sheets(stored) {
+            false => Self::parse_head(stored),
+            true => Err(Error::malformed("row with sheets")),
         }
     }
 
@@ -274,6 +276,9 @@ impl<'a> Cell<'a> {
     fn parse_item(&mut self, tag: u8, input: &mut Input<'a>) -> Option<()> {
         if (ADDITION..WINNER).contains(&tag) {
             let turn = if tag & 1 == 1 { input.number()? } else { 0 };
+            if tag & !1 == ADDITION && self.additions.len() == self.additions.capacity() {
+                self.additions.reserve(input.0.len() / USUAL_ADDITION);
+            }
             match tag & !1 {
                 ADDITION => self.additions.push(Pending::parse(turn, input)?),
                 _ => self.slips.push(Slip::parse(turn, input)?),
@@ -341,9 +346,7 @@ impl<'a> Cell<'a> {
         let (additions, listed) =
             additions.split_at(additions.iter().take_while(|it| it.line.is_none()).count());
         let has_sheets = !(listed.is_empty() && self.unread.is_empty());
-        if has_sheets {
-            self.encode_heading(listed, out);
-        }
+        let mentions = has_sheets.then(|| self.encode_sheets(listed, out));
         for locker in &self.lockers {
             let role = if locker.waiting { SIGN } else { 0 };
             out.push(LOCKER | role | locker.mode.code());
@@ -353,9 +356,6 @@ impl<'a> Cell<'a> {
         for addition in additions {
             put_tag(out, ADDITION, addition.turn);
             addition.encode(out);
-        }
-        if has_sheets {
-            self.encode_mentions(listed, out);
         }
         for winner in &self.winners {
             out.push(WINNER);
@@ -373,6 +373,7 @@ impl<'a> Cell<'a> {
             put_number(out, spill.offset as u64);
             put_number(out, spill.last_break.0);
         }
+        mentions.inspect(|mentions| out.extend_from_slice(mentions));
     }
 
     /// The body of a version, with any delta applied.

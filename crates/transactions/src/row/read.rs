@@ -182,7 +182,7 @@ impl Reader {
             return self.take_snapshot().await.map(|()| false);
         }
         let commits = self.knowledge.commits();
-        for stored in entries.clone().map(|at| leaf.value(at)).filter(|it| sheet::count(it) > 0) {
+        for stored in entries.clone().map(|at| leaf.value(at)).filter(|it| sheet::has_sheets(it)) {
             let Some(sheets) = self.sheets_of(tree, stored).await? else { return Ok(false) };
             Cell::parse_with(stored, &sheets)?.adders().for_each(|xid| _ = self.look(xid));
             self.learn().await?;
@@ -300,7 +300,7 @@ impl Reader {
                 body: Body::Whole(stored[value].into()),
             }));
         }
-        if sheet::count(stored) > 0 {
+        if sheet::has_sheets(stored) {
             return Box::pin(self.pick_with_sheets(tree, key, stored)).await;
         }
         let earlier = self.transaction.0.absorbed.borrow().undo(

@@ -44,7 +44,7 @@ fn a_cell_with_a_sheet() {
         ([0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 24], [0x08, 60, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
     let addition = |serial| [0xC2, 2, serial, 1, 3, 0x10, 25, 5];
     let sheet = Sheet::new(OverflowId::from_bytes(id), [7, 6, 5].map(addition).concat()).unwrap();
-    let stored = [&[0xD0, 1][..], &addition(8), &[0xD1], &id, &[1, 0b101], &whole].concat();
+    let stored = [&[0xD0, 15][..], &addition(8), &whole, &[0xD1], &id, &[1, 0b101]].concat();
 
     let (sheets, mut encoded) = (Sheets(vec![sheet.into()]), Vec::new());
     let cell = Cell::parse_with(&stored, &sheets).unwrap();

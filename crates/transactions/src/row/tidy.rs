@@ -96,7 +96,7 @@ impl NodeState {
         litter: &Litter,
     ) -> bool {
         let is_stored = match leaf.search(key) {
-            Ok(index) if sheet::count(leaf.value(index)) > sheet::count(encoded) => {
+            Ok(index) if loses_a_sheet(leaf.value(index), encoded) => {
                 let before = leaf.value(index).to_vec();
                 let is_stored = overwrite(leaf, index, encoded);
                 is_stored.then(|| self.free_sheets(tree, &before, encoded)).is_some()
@@ -161,6 +161,12 @@ impl NodeState {
         }
         Ok(())
     }
+}
+
+#[inline]
+fn loses_a_sheet(before: &[u8], after: &[u8]) -> bool {
+    let sheets = |stored| sheet::mentions(stored).map(|it| it.sheet);
+    sheet::has_sheets(before) && sheets(before).ne(sheets(after))
 }
 
 /// Gives an entry a new cell, or removes it if that is empty. False if there is no room.

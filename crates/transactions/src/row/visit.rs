@@ -36,7 +36,7 @@ impl Attempt<'_> {
         self.unread_rekeys = None;
         let stored =
             smallvec::SmallVec::<[u8; 256]>::from_slice(leaf.get(request.key).unwrap_or_default());
-        let Some(sheets) = requester.node.sheets.of(&stored)? else {
+        let Some(sheets) = requester.node.sheets.of(&stored) else {
             if let Some(next) = waiter.meet_sheets(requester, leaf, Cell::parse_head(&stored)?) {
                 return Ok(next);
             }

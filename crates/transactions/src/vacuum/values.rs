@@ -24,6 +24,7 @@ impl Transaction {
     ) -> Result<OverflowId> {
         self.pace_writes(value.len()).await?;
         let (node, forest) = (self.node(), self.forest_for(tree, crate::Need::Growth));
+        node.sweeper.marks.note([tree]);
         let storing = node.put_overflow(&forest, self.xid()?, (tree, key), value);
         self.connection().interruptible(storing).await.flatten().inspect_err(|_| node.vacuum.ask())
     }
@@ -38,7 +39,6 @@ impl NodeState {
         (tree, key): (Tree, &[u8]),
         value: &[u8],
     ) -> Result<OverflowId> {
-        self.sweeper.marks.note([tree]);
         Ok(forest.put_overflow(tree, &[&storer.0.to_le_bytes(), key].concat(), value).await?)
     }
 

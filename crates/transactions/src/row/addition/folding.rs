@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::overflow::Fetcher;
-use super::sheet::{self, Mention};
+use super::sheet;
 use super::store::Lack;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::database::NodeState;
@@ -99,8 +99,7 @@ impl Room {
     /// Waits for a new sheet, or the end of a round. False if the cell has stalled, and the caller must instead wait for
     /// one of its transactions, where the search for deadlocks can see that.
     pub async fn await_round(&self) -> bool {
-        let is_over =
-            |it: &mut Rounds| (it.is_stalled || it.finished > self.seen).then_some(!it.is_stalled);
+        let is_over = |it: &mut Rounds| (it.finished > self.seen).then_some(!it.is_stalled);
         self.folder.rounds.until(is_over).await
     }
 
@@ -123,16 +122,14 @@ impl NodeState {
                 return Ok(true);
             };
             let stored = leaf.get(key).unwrap_or_default();
-            if sheet::count(stored) > 0 {
-                let head = Cell::parse_head(stored)?;
-                let listed: usize = head.unread.iter().map(Mention::pending).sum();
-                let endings = (head.additions.len() + listed).div_ceil(FOLDS_PER_TURNOVER);
-                if !is_one_in(endings, xid) {
+            if sheet::has_sheets(stored) {
+                let listed: usize = sheet::mentions(stored).map(|it| it.pending()).sum();
+                if !is_one_in(1 + listed / FOLDS_PER_TURNOVER, xid) {
                     return Ok(false);
                 }
                 self.fold_later(tree, key);
             }
-            let Some(sheets) = self.sheets.of(stored)? else { return Ok(true) };
+            let Some(sheets) = self.sheets.of(stored) else { return Ok(true) };
             let standing = |xid| self.standing(xid, LATEST);
             let (mut ended, mut unknown, mut open) = (0, 0, 0);
             for addition in Cell::parse_with(stored, &sheets)?.additions.iter().rev() {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use baton_cache::{Linger, Seniority, Tally, Terms};
 use baton_host::{planted, rare};
-use baton_model::{HashMap, Level};
+use baton_model::{HashMap, Level, Timestamp};
 use baton_tree::{LeafMut, OverflowId, Tree};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -59,17 +59,17 @@ impl KnownSheets {
 
     /// `None` unless all that the cell mentions are here.
     #[inline]
-    pub fn of(&self, stored: &[u8]) -> Result<Option<Sheets>> {
-        if sheet::count(stored) == 0 {
-            return Ok(Some(Sheets::default()));
+    pub fn of(&self, stored: &[u8]) -> Option<Sheets> {
+        if !sheet::has_sheets(stored) {
+            return Some(Sheets::default());
         }
-        let (sheets, lacking) = self.find(&Cell::parse_head(stored)?);
-        Ok(lacking.is_empty().then_some(sheets))
+        let (sheets, lacking) = self.find(stored);
+        lacking.is_empty().then_some(sheets)
     }
 
-    fn find(&self, cell: &Cell<'_>) -> (Sheets, Vec<OverflowId>) {
+    fn find(&self, stored: &[u8]) -> (Sheets, Vec<OverflowId>) {
         let (known, mut sheets, mut lacking) = (self.0.lock(), Sheets::default(), Vec::new());
-        for id in cell.unread.iter().map(|mention| mention.sheet) {
+        for id in sheet::mentions(stored).map(|mention| mention.sheet) {
             match known.by_id.get(&id).and_then(Weak::upgrade) {
                 Some(sheet) => sheets.0.push(sheet),
                 None => lacking.push(id),
@@ -104,7 +104,7 @@ impl Fetcher {
     }
 
     fn look_at(&mut self, node: &NodeState, stored: &[u8]) -> Result<()> {
-        (self.held, self.lacking) = node.sheets.find(&Cell::parse_head(stored)?);
+        (self.held, self.lacking) = node.sheets.find(stored);
         if self.lacking.iter().any(|id| self.missing.contains(id)) {
             return Err(Error::Damaged("a row's additions are missing from overflow".into()));
         }
@@ -151,7 +151,7 @@ impl NodeState {
                 Some(leaf) => leaf,
                 None => self.pin_among_loads(tree, key, Some(seniority), |_| false).await?,
             };
-            if let Some(sheets) = self.sheets.of(leaf.get(key).unwrap_or_default())? {
+            if let Some(sheets) = self.sheets.of(leaf.get(key).unwrap_or_default()) {
                 return Ok((leaf, sheets));
             }
             fetcher.want(self, &leaf, key)?;
@@ -181,7 +181,7 @@ impl NodeState {
             let id = self.put_overflow(self.forest(), storer.xid, row, &draft).await?;
             let is_adopted = self.adopt_sheet(row, Sheet::new(id, draft)?).await;
             if is_adopted != Ok(true) {
-                self.sweeper.free_later(tree, &[id]);
+                self.sweeper.free_sheet_after(Timestamp(0), tree, id);
             }
             is_adopted
         };
@@ -205,7 +205,6 @@ impl NodeState {
             && self.store(tree, &mut leaf, key, &encoded, &Litter::default());
         if is_stored {
             rare!("addition: it moves to a sheet");
-            self.free_sheets(tree, &stored, &encoded);
         }
         Ok(is_stored)
     }
@@ -213,11 +212,11 @@ impl NodeState {
     /// Frees those that a cell has ceased to mention, once the snapshots that may be about to read them have ended.
     #[cold]
     pub(in crate::row) fn free_sheets(&self, tree: Tree, before: &[u8], after: &[u8]) {
-        let (Ok(before), Ok(after)) = (Cell::parse_head(before), Cell::parse_head(after)) else {
-            return;
-        };
-        let gone = before.unread.iter().map(|it| it.sheet).filter(|&id| !after.refers_to(id));
-        self.sweeper.free_after(self.cache.latest_heard_of(), tree, &Vec::from_iter(gone));
+        for id in sheet::mentions(before).map(|it| it.sheet) {
+            if sheet::mentions(after).all(|it| it.sheet != id) {
+                self.sweeper.free_sheet_after(self.cache.latest_heard_of(), tree, id);
+            }
+        }
     }
 
     /// Takes a transaction's additions from `step` on out of a row, wherever they lie.

@@ -79,13 +79,18 @@ pub(super) struct Column {
     pub longest: usize,
 }
 
-/// How many sheets a stored cell has.
 #[inline]
-pub fn count(stored: &[u8]) -> usize {
-    match stored {
-        [HEADING, rest @ ..] => Input(rest).length().unwrap_or(usize::MAX),
-        _ => 0,
-    }
+pub fn has_sheets(stored: &[u8]) -> bool {
+    stored.first() == Some(&HEADING)
+}
+
+/// Finds a cell's mentions without a look at its other items. Those of a damaged cell end early.
+pub fn mentions(stored: &[u8]) -> impl Iterator<Item = Mention<'_>> {
+    let len = stored.strip_prefix(&[HEADING]).and_then(|rest| Input(rest).length());
+    let mut input = Input(&stored[stored.len().saturating_sub(len.unwrap_or(0))..]);
+    std::iter::from_fn(move || {
+        input.byte().filter(|&tag| tag == MENTION).and_then(|_| Mention::parse(&mut input))
+    })
 }
 
 impl<'a> Mention<'a> {
@@ -225,35 +230,39 @@ impl<'a> Cell<'a> {
     }
 
     /// That of the sheets which it has not read.
-    pub fn digest(&self, sheets: &Sheets) -> Digest {
+    pub fn digest(&self, sheets: &Sheets) -> Result<Digest> {
         let mut digest = Digest::default();
         for mention in &self.unread {
             let sheet = sheets.0.iter().find(|it| it.id == mention.sheet);
-            digest.include(&sheet.expect("they are this cell's").digest);
+            digest.include(&sheet.ok_or_else(|| Error::malformed("sheet"))?.digest);
         }
-        digest
+        Ok(digest)
     }
 
     pub fn has_additions(&self) -> bool {
         !(self.additions.is_empty() && self.unread.is_empty())
     }
 
-    /// `listed` are those of its additions that lie in sheets.
-    pub(in crate::row) fn encode_heading(&self, listed: &[Pending<'_>], out: &mut Vec<u8>) {
-        out.push(HEADING);
-        put_number(out, (by_sheet(listed).count() + self.unread.len()) as u64);
-    }
-
-    pub(in crate::row) fn encode_mentions(&self, listed: &[Pending<'_>], out: &mut Vec<u8>) {
+    /// Puts the heading in `out`, and returns the mentions. `listed` are those of its additions that lie in sheets.
+    #[cold]
+    pub(in crate::row) fn encode_sheets(
+        &self,
+        listed: &[Pending<'_>],
+        out: &mut Vec<u8>,
+    ) -> Vec<u8> {
+        let mut mentions = Vec::new();
         for additions in by_sheet(listed) {
             let line = |it: &Pending<'_>| it.line.map(|(&sheet, line)| (sheet, line));
             let last = additions.last().and_then(line);
             let (sheet, last) = last.expect("a cell's own additions are its newest");
             let mut bits = vec![0; last / 8 + 1];
             additions.iter().filter_map(line).for_each(|(_, it)| bits[it / 8] |= 1 << (it % 8));
-            Mention { sheet, bits: &bits }.encode(out);
+            Mention { sheet, bits: &bits }.encode(&mut mentions);
         }
-        self.unread.iter().for_each(|mention| mention.encode(out));
+        self.unread.iter().for_each(|mention| mention.encode(&mut mentions));
+        out.push(HEADING);
+        put_number(out, mentions.len() as u64);
+        mentions
     }
 
     /// What a new sheet of up to `most` additions should list, if any would make room. It takes all those of the

@@ -59,7 +59,7 @@ impl NodeState {
         mut standing: impl FnMut(Xid) -> Standing,
     ) -> Result<Admission> {
         let (before, unread) = loop {
-            let (before, unread) = (cell.additions.len(), cell.digest(sheets));
+            let (before, unread) = (cell.additions.len(), cell.digest(sheets)?);
             let mut verdict = cell.admit(by, addition, &unread, &mut standing);
             if cell.additions.len() > before
                 && cell.longest_recipe(&unread) > max_recipe(self.forest().limits(), key)

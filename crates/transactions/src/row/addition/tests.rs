@@ -117,7 +117,7 @@ proptest! {
                 0 | 1 | 6 | 7 => {
                     let (by, mut head) = ((Xid(count as u64), Step(1)), Cell::parse_head(&old).unwrap());
                     let is_in = cell.admit(by, &offer, &Digest::default(), standing).is_ok();
-                    let digest = head.digest(&sheets);
+                    let digest = head.digest(&sheets).unwrap();
                     if head.admit(by, &offer, &digest, standing).is_ok() && !head.unread.is_empty() {
                         prop_assert!(is_in && head.additions[0].turn >= cell.additions[0].turn);
                     }

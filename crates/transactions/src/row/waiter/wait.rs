@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_host::planted;
+use baton_model::Level;
 use baton_model::waits::Cause;
 use futures::FutureExt;
 
@@ -103,7 +104,12 @@ impl<'a> Waiter<'a> {
         }
         self.posts_without_a_line -= 1;
         self.ended = self.place.take().map(|void| void.line).or(self.ended);
-        let line = self.ended.map_or_else(|| who.transaction.xid(), Ok)?;
+        let line = match self.ended {
+            Some(line) => line,
+            // A holder of the release before would leave a sign under the transaction's own ID.
+            None if who.node.life.view().level < Level::FOURTH => return Ok(None),
+            None => who.transaction.xid()?,
+        };
         Ok(Some(Pass { line, has_locker: false, mark }))
     }
 
