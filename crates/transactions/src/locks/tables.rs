@@ -11,9 +11,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use baton_cache::Mode as BlockMode;
-use baton_host::Instant;
+use baton_host::{Instant, planted};
 use baton_model::LifeId;
 use futures::future::{Either, select, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::knowledge::Standing;
@@ -146,7 +147,7 @@ impl Transaction {
     /// definitions, even of a table that another holds. If a wait cost a batch its plans, each that came during
     /// some DDL would then lock its hot rows, and fetch its leaves while it held them.
     pub fn guess(&self) -> Guessing {
-        self.0.is_guessing.set(!baton_host::planted!("guess-waits-and-gives-up"));
+        self.0.is_guessing.set(!planted!("guess-waits-and-gives-up"));
         Guessing(self.lock_briefly())
     }
 
@@ -430,17 +431,22 @@ impl Transaction {
         let view = node.life.view();
         let asking =
             try_join_all(view.lives().map(|life| node.ask(life, Question::Users(table, mode))));
+        let mut users = Vec::new();
         for answer in connection.interruptible(asking).await??.into_iter().flatten() {
-            let Answer::Users(users) = answer else { unreachable!("asked for users: {answer:?}") };
-            for user in users.into_iter().filter(|user| user.session != connection.0.session.id) {
-                if wait != Wait::Block {
-                    node.refusals.note_user(user);
-                    return Err(Error::LockNotAvailable);
-                }
-                let ended = node.ask(user.life, Question::Outwait(user));
-                connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), mode, since);
-                connection.wait_for(Party::TableUser(user), since, ended).await?;
+            let Answer::Users(some) = answer else { unreachable!("asked for users: {answer:?}") };
+            users.extend(some.into_iter().filter(|user| user.session != connection.0.session.id));
+        }
+        // All work on the table stands still meanwhile, so a round trip for each user would be seconds under load.
+        let at_once = if planted!("users-are-outwaited-in-turn") { 1 } else { users.len().max(1) };
+        let outwait = |&user: &User| node.ask(user.life, Question::Outwait(user));
+        let mut ends = stream::iter(&users).map(outwait).buffered(at_once);
+        for &user in &users {
+            if wait != Wait::Block {
+                node.refusals.note_user(user);
+                return Err(Error::LockNotAvailable);
             }
+            connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), mode, since);
+            connection.wait_for(Party::TableUser(user), since, ends.try_next()).await?;
         }
         Ok(())
     }

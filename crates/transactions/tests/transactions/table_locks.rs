@@ -15,6 +15,22 @@ fn change_schema(client: &Client) -> Step<Result<SchemaVersion>> {
 }
 
 #[test]
+fn a_strong_lock_outwaits_a_crowd_of_users_in_one_round_trip() {
+    catches(&["users-are-outwaited-in-turn"], async |cluster| {
+        let (locker, mut users) = (cluster.client(0).await, Vec::new());
+        for node in (0..300).map(|it| 1 + it % 2) {
+            let user = users.push_mut(cluster.client(node).await);
+            user.lock_table(TABLE, RowExclusive, Wait::Block).await.unwrap();
+        }
+        let locking = locker.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
+        let questions = locker.statistics().questions;
+        futures::future::join_all(users.iter().map(Client::commit)).await;
+        locking.await.unwrap();
+        assert_eq!(locker.statistics().questions, questions, "it has asked once they had ended");
+    });
+}
+
+#[test]
 fn modes_conflict_as_in_postgresql() {
     near_and_far(async |cluster| {
         let [a, b] = cluster.clients(ReadCommitted).await;
