@@ -206,20 +206,30 @@ impl Attempt<'_> {
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
         let (node, Request { tree, key, .. }) = (self.requester.node, self.requester.request);
-        let next = if cell.adders().all(|xid| self.requester.look(xid) == Standing::Own) {
+        let Some(other) = cell.adders().find(|&xid| self.requester.look(xid) != Standing::Own)
+        else {
             baton_host::rare!("addition: its transaction locks the row after all");
             let state = &self.requester.transaction.0;
             let step = state.boundaries.borrow().current();
             state.absorbed.borrow_mut().note((tree, key), step, &cell);
-            self.apply(leaf, cell, litter, Edit::Absorb, false)?
-        } else {
-            match node.fold((tree, key), leaf, sheets, |xid| self.requester.look(xid))? {
-                Some(Lack::Room(len)) => Next::Split(len),
-                Some(Lack::VersionBlock) => Next::ReadyHistory,
-                None => Next::Done(Found::Row(())),
-            }
+            let next = self.apply(leaf, cell, litter, Edit::Absorb, false)?;
+            return if matches!(next, Next::Done(_)) { self.visit(leaf, decide) } else { Ok(next) };
         };
-        if matches!(next, Next::Done(_)) { self.visit(leaf, decide) } else { Ok(next) }
+        let before = leaf.get(key).map(<[u8]>::to_vec);
+        match node.fold((tree, key), leaf, sheets, |xid| self.requester.look(xid))? {
+            Some(Lack::Room(len)) => Ok(Next::Split(len)),
+            Some(Lack::VersionBlock) => Ok(Next::ReadyHistory),
+            None if leaf.get(key) != before.as_deref() => self.visit(leaf, decide),
+            // The cell can't note all that has overwritten the transaction's own settings. If no sheet makes
+            // room for that, only its own end would.
+            None if std::mem::replace(&mut self.has_lacked_room, true) => {
+                Err(Error::Deadlock.into())
+            }
+            None => {
+                baton_host::rare!("addition: its winner has no room");
+                Ok(Next::AwaitFold(other))
+            }
+        }
     }
 
     fn add<'c>(

@@ -59,6 +59,8 @@ pub struct Attempt<'a> {
     leaf: Option<BlockId>,
     /// Kept between waits for room, so that it can tell when the cell has stalled.
     room: Option<Room>,
+    /// It has found additions that had ended, and could not be folded.
+    pub has_lacked_room: bool,
     pub fetcher: Option<Box<Fetcher>>,
 }
 
@@ -90,6 +92,7 @@ impl Transaction {
             values: LargeValues::new(self, request.tree, request.huge.cloned()),
             unread_rekeys: None,
             room: None,
+            has_lacked_room: false,
             fetcher: None,
         };
         if attempt.waiter.joins_unseen(&attempt.requester) || request.offer.is_some() {

@@ -224,15 +224,16 @@ impl NodeState {
         }
     }
 
-    /// False if the row has additions, and all of them are still open.
+    /// False if the row has additions, and none of them could be folded.
     async fn fold_round(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         self.counters.fold_rounds.add_one();
         let (forest, mut knowledge) = (self.forest(), Knowledge::new(LATEST));
         let mut fetcher = Fetcher::default();
-        let adders = loop {
+        let (adders, before) = loop {
             let stored = forest.read(tree, key).await?.get(key).unwrap_or_default().to_vec();
             if let Some(sheets) = fetcher.read(self, tree, &stored).await? {
-                break Vec::from_iter(Cell::parse_with(&stored, &sheets)?.adders());
+                let adders = Vec::from_iter(Cell::parse_with(&stored, &sheets)?.adders());
+                break (adders, stored);
             }
         };
         adders.iter().for_each(|&xid| _ = knowledge.look(self, None, xid));
@@ -249,9 +250,10 @@ impl NodeState {
         loop {
             let (mut leaf, sheets) = self.pin_with_sheets((tree, key), Seniority::BLOCKER).await?;
             let lack = self.fold((tree, key), &mut leaf, &sheets, &mut standing)?;
+            let has_changed = leaf.get(key) != Some(&before);
             drop(leaf);
             match lack {
-                None => return Ok(true),
+                None => return Ok(has_changed),
                 Some(Lack::Room(len)) => forest.make_room(tree, key, len).await?,
                 Some(Lack::VersionBlock) => self.ready_history().await?,
             }

@@ -2,7 +2,7 @@
 
 use baton_tree::{LeafMut, Tree};
 
-use super::sheet::{Digest, Sheets};
+use super::sheet::{self, Digest, Sheets};
 use super::{Addition, Refusal};
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
@@ -34,6 +34,14 @@ pub enum Lack {
 }
 
 impl Cell<'_> {
+    /// The room that nothing has a claim to, if `free` bytes are unused. History has none, since it can be spilled.
+    fn spare(&self, free: usize) -> usize {
+        let (versions, mut history) = (self.versions.iter().skip(1).cloned().collect(), Vec::new());
+        Cell { versions, slips: self.slips.clone(), ..Cell::default() }.encode(&mut history);
+        let kept = ROOM_TO_FOLD + self.growth_by_settings(&Digest::default());
+        (free + history.len()).saturating_sub(kept)
+    }
+
     /// How much of the reserve the newest addition may not take. The last half is for the oldest
     /// transaction alone, so that one of them can always go on.
     fn room_to_leave(&self, reserve: usize) -> usize {
@@ -106,7 +114,8 @@ impl NodeState {
         })
     }
 
-    /// See [`Cell::fold`]. It also drops the additions that have aborted.
+    /// See [`Cell::fold`]. It also drops the additions that have aborted. A setting in a sheet may stay for want of
+    /// room, but only behind one that is open.
     pub fn fold(
         &self,
         (tree, key): (Tree, &[u8]),
@@ -121,8 +130,12 @@ impl NodeState {
             let mut cell = Cell::parse_with(&stored, sheets)?;
             let before = cell.additions.len();
             let mut litter = cell.tidy(&mut standing, self.horizon.get());
-            let taken = stored.len() + ROOM_TO_FOLD + cell.growth_by_settings(&Digest::default());
-            cell.fold(&mut standing, (limits.cell / 2, max.saturating_sub(taken)), &mut litter)?;
+            let spare = if sheet::has_sheets(&stored) {
+                cell.spare(max.saturating_sub(stored.len()))
+            } else {
+                0
+            };
+            cell.fold(&mut standing, (limits.cell / 2, spare), &mut litter)?;
             if cell.additions.len() == before {
                 return Ok(None);
             }

@@ -117,6 +117,44 @@ fn a_lock_waits_for_the_last_of_them() {
     });
 }
 
+/// Adds 1 to the hot row's first column, and sets its second.
+async fn add_and_set(client: &Client) {
+    let adding = client.run(async |statement, tree| {
+        let (mut addition, key, ground) = (Addition::default(), &key(HOT), Ground::Reservable);
+        addition.add(0, 1.into());
+        addition.set(1, &balance_row(7)[1..]);
+        Offer { statement, tree, key, addition, ground, defaults: None }.try_now().await
+    });
+    assert_eq!(adding.await, DONE);
+}
+
+/// The cell must note each commit that has overwritten a setting which is still open.
+#[test]
+fn a_transaction_whose_settings_have_been_overwritten_locks_their_row_or_fails() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, .. } = hot_row(&cluster).await;
+        for (own, outcome) in [(5, WRITTEN), (300, Err(Error::Deadlock))] {
+            let row = [balance_row(0), balance_row(0).split_off(1)].concat();
+            holder.run(async move |it, tree| it.put(tree, &key(HOT), &row).await).await.unwrap();
+            holder.commit().await.unwrap();
+            let (mut others, mut savepoints) = (Vec::new(), Vec::new());
+            for node in 0..300 {
+                if node < own {
+                    savepoints.push(sender.transaction().savepoint());
+                    add_and_set(&sender).await;
+                }
+                add_and_set(others.push_mut(cluster.client(node).await)).await;
+            }
+            for other in &others {
+                other.commit().await.unwrap();
+            }
+            assert_eq!(sender.double().await, outcome);
+            sender.rollback();
+            assert_eq!((holder.double().await, holder.balance().await), (WRITTEN, 600));
+        }
+    });
+}
+
 #[test]
 fn one_that_a_dead_holder_has_moved_to_a_sheet_is_made_once() {
     catches(&["rule-25-repeated-post-overlooks-sheets"], async |cluster| {
