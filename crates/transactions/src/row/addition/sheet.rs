@@ -63,6 +63,7 @@ pub struct Sheets(pub(in crate::row) Vec<Arc<Sheet>>);
 pub struct Digest {
     pub(super) columns: SmallVec<[Column; 2]>,
     pub(super) last_turn: u64,
+    /// Of those that are pending, since others may have to wait for it.
     pub(super) oldest: Option<Xid>,
 }
 
@@ -104,7 +105,7 @@ impl<'a> Mention<'a> {
         put_bytes(out, self.bits);
     }
 
-    fn lines(&self) -> impl Iterator<Item = usize> {
+    fn lines(&self) -> impl DoubleEndedIterator<Item = usize> {
         (0..8 * self.bits.len()).filter(|line| self.bits[line / 8] >> (line % 8) & 1 == 1)
     }
 
@@ -129,9 +130,9 @@ impl Digest {
         &mut self.columns[at]
     }
 
-    /// Call it for each from the newest down. `None` means damage.
+    /// `None` means damage.
     fn count(&mut self, addition: &Pending<'_>) -> Option<()> {
-        (self.last_turn, self.oldest) = (self.last_turn.max(addition.turn), Some(addition.xid));
+        self.last_turn = self.last_turn.max(addition.turn);
         for term in terms::amounts(addition.terms) {
             let column = self.column_mut(term?.0);
             let (amount, needs) = terms::effect(addition.terms, column.number, 0)?;
@@ -147,7 +148,7 @@ impl Digest {
     }
 
     fn include(&mut self, older: &Self) {
-        (self.last_turn, self.oldest) = (self.last_turn.max(older.last_turn), older.oldest);
+        self.last_turn = self.last_turn.max(older.last_turn);
         for other in &older.columns {
             let column = self.column_mut(other.number);
             *column = Column {
@@ -234,7 +235,10 @@ impl<'a> Cell<'a> {
         let mut digest = Digest::default();
         for mention in &self.unread {
             let sheet = sheets.0.iter().find(|it| it.id == mention.sheet);
-            digest.include(&sheet.ok_or_else(|| Error::malformed("sheet"))?.digest);
+            let oldest = sheet.and_then(|it| it.addition(mention.lines().next_back()?));
+            let (sheet, oldest) = sheet.zip(oldest).ok_or_else(|| Error::malformed("sheet"))?;
+            digest.include(&sheet.digest);
+            digest.oldest = Some(oldest.xid);
         }
         Ok(digest)
     }
