@@ -61,10 +61,13 @@ Those last three were measured only together.
 - **That only the home needs the digest.** A lone node has no homes, and its additions visit the leaf. Each looked up the standing of every open one, as the stack of a slow test showed.
 - **That a home hears of every ending.** It keeps them in a table with one place for each ID. In one test, nearly all of one node's additions stayed in their sheets, most likely because another node's IDs took the same places. A row with sheets now gets a round of questions half a second after a fold.
 - **That six times the clients would make six times the additions.** In the simulator they make 4.9 times, and ten times the clients make 7.7. Both crowds take 8 ms longer for each addition than 150 clients do. That was not traced.
+- **That a fold always ends.** A setting in a sheet may have to wait for room, and a locker with an open setting of its own then called the fold until its stack overflowed. One random seed of about 100 showed it. That locker now asks for a sheet, and gets `40P01` if none helps.
 
 ## What stands in the way now
 
-- **The home's processor.** At 30,000 a second, the busiest node's workers were at work for 4.2 of their 6 cores, against 1.7 in the median, and a transaction waited 25 ms for answers. Each addition is three messages, a task and a logged change there. Senders could put the posts and the endings of one turn into one message, and the home make them under one pin.
+- **The home's pin.** A later run, with the faster commit and a publication left over, was offered 30,000 and served only 23,216. It made about 29,000 for six seconds, but 4,000 to 12,000 in its first three and its last four, and waits reached 15 s. So more load can still mean less work. That run had 826caf86, whose posts parse the cell three times.
+  By reading, and not traced: the posts of all six workers take turns at one pin, the others spin meanwhile, and each turn scans the block's whole list of waiters, which then has thousands.
+- **The home's processor.** In the first run, the busiest node's workers were at work for 4.2 of their 6 cores, against 1.7 in the median, and a transaction waited 25 ms for answers. Each addition is three messages, a task and a logged change there. Senders could put the posts and the endings of one turn into one message, and the home make them under one pin.
 - **A post follows its pipeline's fetches,** and the next post follows it. Each takes two round trips.
 - **A reader of a row with sheets** needs two or three more fetches in turn, and asks about every open addition.
 - **[The first queue](bugs/first-queues-pass-five-seconds.md)** of clients that lock their rows is as it was. Nothing here was aimed at it.
