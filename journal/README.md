@@ -253,9 +253,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A slot's creation or drop reports an error, and has happened](bugs/failed-slot-creation-leaves-a-slot.md)
 - [The audit log has no replication commands](bugs/audit-misses-replication-commands.md)
 - [A vanished client keeps its locks if bytes to it are unacknowledged](bugs/vanished-client-keeps-its-locks.md)
-- [A spared node is still given roles that others wait for](bugs/spared-node-inherits-all-sessions.md)
-- [A restarted node and the others move a spared node's buckets to and fro](bugs/joiner-and-members-fight-over-buckets.md)
-- [One short stall gets a sound node spared](bugs/one-stall-spares-a-sound-node.md)
 - [After one overtaken tick, every batch of a busy node ticks twice](bugs/second-ticks-never-end.md)
 - [A lost replica adds a round trip to most commits](bugs/lost-replica-slows-every-commit.md)
 - [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)

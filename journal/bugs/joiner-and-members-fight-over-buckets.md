@@ -6,8 +6,8 @@
 
 **How it showed:** A node was spared, the load ended, and the oldest node was restarted. Between 60 and 81 views followed within 3.5 s, where 4 would do, and a read of ten rows waited about that long.
 
-**Cause:** Read, and not proved by a patch. `Machine::spared` is each process's own. The newcomer's stays empty until advice comes, and none comes while there is no load to plan for. The others keep theirs for the 4 s of `SHARES_HOLD`. So `plan_handover` finds each view uneven on one side or the other.
+**Cause:** Each process had its own list of spared members. The newcomer's stayed empty until advice came, and none comes while there is no load to plan for. The others kept theirs for 4 s. So each view was uneven by one side's list or the other's.
 
-**Fix:** Open, and not yet tried. The view could hold the spared members, or one member alone could offer handovers.
+**Fix:** [Buckets are no longer spared](../laggards.md#buckets), so their deal follows from the view alone. Beside 0.9.0, which still spares them, only the oldest member offers a handover, and below level 4 a planner tells no other member of laggards.
 
-**Test:** None in CI. The case needs root and a simulated network, and must restart the node within those 4 s.
+**Test:** `a_restart_just_after_the_load_has_ended_takes_few_views` in `crates/proxy/tests/proxied/laggards.rs`.

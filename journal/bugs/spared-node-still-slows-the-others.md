@@ -15,4 +15,4 @@
 
 **Fix:** Each session begins at another point of that cycle. The planner goes on while any node lags under load, counts a late report for up to three periods, and smooths each node's rate. [The figures](../laggards.md#a-prompt-verdict) are with the design.
 
-**Test:** `laggards::they_master_nothing_and_run_nothing_until_they_have_recovered`, which again holds every seed to its limit, and two tests of the policy.
+**Test:** `laggards::they_run_nothing_until_they_have_recovered`, which again holds every seed to its limit, and two tests of the policy.

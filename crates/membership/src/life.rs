@@ -25,7 +25,7 @@ use crate::EndReason;
 use crate::link::{Keeper, Link};
 use crate::membership::Shared;
 use crate::pace::{CONGESTED, Congestion};
-use crate::protocol::{Event, unspared};
+use crate::protocol::Event;
 
 /// Names the handler of a message. All channels to one member share one order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -250,18 +250,26 @@ impl Life {
         self.has_all_work.store(has_all_work, Ordering::Relaxed);
     }
 
-    /// Names the members that are to do nothing for the others. They hand over their buckets.
+    /// Names the members that are too slow to be given work for the others.
     pub fn spare(&self, members: &[LifeId]) {
-        let mut spared = self.spared.lock();
-        if *spared != members {
-            *spared = members.into();
-            self.shared.tell(Event::Spare(self.id(), members.into()));
-        }
+        members.clone_into(&mut self.spared.lock());
     }
 
-    /// The members of `view` that may be given work for the others. There is at least one.
+    /// The members of `view` that are not spared, or all if that leaves none.
     pub fn unspared(&self, view: &View) -> Vec<LifeId> {
-        unspared(view, &self.spared.lock())
+        let spared = self.spared.lock();
+        let spares_all = view.lives().all(|life| spared.contains(&life));
+        view.lives().filter(|life| spares_all || !spared.contains(life)).collect()
+    }
+
+    pub fn is_spared(&self, member: LifeId) -> bool {
+        self.spared.lock().contains(&member)
+    }
+
+    /// The oldest member that is not spared, for work that is best done in one place. Members may disagree on it
+    /// for a moment, so no answer may depend on that.
+    pub fn steward(&self) -> LifeId {
+        self.unspared(&self.view())[0]
     }
 
     /// Waits until little that was sent to `to` is still on its way. For senders of bulk.

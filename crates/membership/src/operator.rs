@@ -47,7 +47,7 @@ pub async fn force_eviction(storage: &Storage, nodes: &[NodeId]) -> Result<View,
             let heir = roster.joiners.iter().find(|joiner| !nodes.contains(&joiner.node));
             change.admit.push(heir.ok_or(OverrideError::NobodyLeft)?.clone());
         }
-        let next = change.apply(view, view.buckets.len(), &[]);
+        let next = change.apply(view, view.buckets.len());
         match storage.swap_view(next.clone(), &roster.joiners).await? {
             Swap::Installed => return Ok(next),
             Swap::Outdated(newer) => roster = newer,

@@ -27,8 +27,6 @@ const HARMLESS: Duration = Duration::from_millis(2);
 /// falls slowly.
 const RISE: u32 = 2;
 const FALL: u32 = 16;
-/// No round trip counts as longer in a link's mean, so that a stall is soon forgotten.
-const STALL: Duration = Duration::from_millis(250);
 /// A link's least round trip is that of the last one or two spans of this many probes, which take minutes.
 const SPAN: u32 = 1000;
 
@@ -44,26 +42,29 @@ struct RoundTrips {
     last: [Duration; 2],
     least: [Duration; 2],
     count: u32,
-    mean: Duration,
 }
 
 impl RoundTrips {
     fn new(first: Duration) -> Self {
-        Self { last: [first; 2], least: [first; 2], count: 0, mean: first }
+        Self { last: [first; 2], least: [first; 2], count: 0 }
     }
 
     fn add(&mut self, round_trip: Duration) {
         self.count = (self.count + 1) % SPAN;
         self.last = [self.last[1], round_trip];
-        self.mean = (3 * self.mean + round_trip.min(STALL)) / 4;
         self.least = match self.least {
             [_, newer] if self.count == 0 => [newer, round_trip],
             [older, newer] => [older, newer.min(round_trip)],
         };
     }
 
+    /// One stall delays only one probe, and so doesn't show.
+    fn recent(&self) -> Duration {
+        self.last[0].min(self.last[1])
+    }
+
     fn standing_queue(&self) -> Duration {
-        self.last[0].min(self.last[1]).saturating_sub(self.least[0].min(self.least[1]))
+        self.recent().saturating_sub(self.least[0].min(self.least[1]))
     }
 }
 
@@ -93,9 +94,9 @@ impl Congestion {
         }
     }
 
-    /// The link's smoothed round trip.
+    /// The lesser of the link's last two round trips.
     pub fn round_trip(&self, peer: LifeId) -> Option<Duration> {
-        self.links.get(&peer).map(|it| it.mean)
+        self.links.get(&peer).map(RoundTrips::recent)
     }
 
     pub fn has_queue(&self) -> bool {
@@ -142,6 +143,16 @@ mod tests {
         assert_eq!(after(it, 1, &[900, 900, 900, 900]), 0);
         assert_eq!(after(it, 8, &[40, 40, 40, 40]), 0);
         assert_eq!(after(it, 8, &[90, 90, 40, 40]), 0);
+    }
+
+    #[test]
+    fn a_link_is_slow_only_from_its_second_late_echo_until_its_next_prompt_one() {
+        let it = &mut Congestion::default();
+        let seen = [1, 170, 1, 30, 30, 1].map(|millis| {
+            after(it, 1, &[millis]);
+            it.round_trip(LifeId(1)).unwrap().as_millis()
+        });
+        assert_eq!(seen, [1, 1, 1, 1, 30, 1]);
     }
 
     #[test]

@@ -72,6 +72,8 @@ pub struct Node {
     drawn: AtomicUsize,
     /// How many more of its sessions should move, to even out the shares.
     surplus: AtomicUsize,
+    /// It is slow or new, and another would serve its sessions better.
+    is_reduced: AtomicBool,
 }
 
 /// A session's place on a node, given up on drop.
@@ -183,6 +185,14 @@ impl Nodes {
             .any(|node| node.life == life && node.is_willing() && node.is_in_reach())
     }
 
+    /// Of the nodes that take sessions and have a whole share.
+    pub fn emptiest_sound(&self) -> Option<LifeId> {
+        let Known { nodes, shares, .. } = &*self.known.lock();
+        let sound =
+            nodes.iter().filter(|it| it.is_willing() && it.is_in_reach() && !it.is_reduced());
+        sound.map(|it| it.load(shares)).min_by_key(|it| it.1).map(|it| it.0)
+    }
+
     pub fn has_open(&self) -> bool {
         self.known.lock().nodes.iter().any(|node| node.is_open())
     }
@@ -277,7 +287,12 @@ impl Known {
     }
 
     fn even_out(&self) {
-        self.nodes.iter().for_each(|node| node.surplus.store(0, Relaxed));
+        let Shares { hosts, reduced } = &self.shares;
+        for node in &self.nodes {
+            node.surplus.store(0, Relaxed);
+            let is_reduced = hosts.is_empty() && reduced.iter().any(|it| it.0 == node.life);
+            node.is_reduced.store(is_reduced, Relaxed);
+        }
         // A host that rests for a moment keeps its sessions.
         let is_host = |node: &Node| self.shares.hosts.contains(&node.life) && node.is_heard();
         let willing = self.nodes.iter().filter(|it| it.is_willing() || is_host(it));
@@ -315,6 +330,7 @@ impl Node {
             sessions: Tasks::default(),
             drawn: 0.into(),
             surplus: 0.into(),
+            is_reduced: false.into(),
         }
     }
 
@@ -361,6 +377,10 @@ impl Node {
     /// It has refused or dropped a connection.
     pub fn rest(&self) {
         *self.rests_until.lock() = now() + REST;
+    }
+
+    pub fn is_reduced(&self) -> bool {
+        self.is_reduced.load(Relaxed)
     }
 
     /// Whether the caller is one of the sessions that should move.

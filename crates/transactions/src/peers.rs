@@ -122,6 +122,8 @@ pub enum Message {
     Territories(Territories),
     /// A pipeline's post. From level 4.
     SeniorPost(u64, Post, baton_cache::Seniority),
+    /// Answer with this many values, drawn as you would draw your own. From level 4.
+    Draws(u64, Sequence, u64),
 }
 
 /// The questions that await their answers.
@@ -245,6 +247,13 @@ impl NodeState {
             }
             Ok(Message::Post(id, post)) => self.receive_post(from, id, post, None),
             Ok(Message::SeniorPost(id, post, age)) => self.receive_post(from, id, post, Some(age)),
+            Ok(Message::Draws(id, sequence, count)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    let answer = node.draw_for_another(&sequence, count).await;
+                    node.tell(from, &Message::Answer(id, answer.map(Answer::Sequence)));
+                });
+            }
             Ok(Message::LiftBlanket(id, tree)) => {
                 let node = self.clone();
                 self.life.spawn(async move {

@@ -62,8 +62,6 @@ pub(crate) enum Event {
     End(LifeId, EndReason),
     Retire(Vec<LifeId>),
     BucketLocks(usize),
-    /// This life has been told that these members should master no buckets.
-    Spare(LifeId, Vec<LifeId>),
 }
 
 #[derive(Debug)]

@@ -53,7 +53,6 @@ pub(crate) struct Machine {
     handover_locks: usize,
     /// When to hand more buckets to a member that is short of its share, if one is.
     hand_over_at: Option<Duration>,
-    spared: Vec<LifeId>,
     /// The host's time at the last event.
     host_time: Duration,
     /// Time as this process has lived it, without its own pauses. All other times are on this clock.
@@ -103,7 +102,6 @@ impl Machine {
             buckets,
             handover_locks,
             hand_over_at: None,
-            spared: Vec::new(),
             host_time: now,
             now,
             standing: Standing::Outside,
@@ -247,11 +245,7 @@ impl Machine {
                 self.detector.link_changed(to, state);
             }
             Event::End(life, reason) if self.life() == Some(life) => self.end_life(reason, out),
-            Event::Spare(own, spared) if self.life() == Some(own) => {
-                self.spared = spared;
-                self.plan_handover(self.timing.start_up());
-            }
-            Event::Link { .. } | Event::End(..) | Event::Spare(..) => return,
+            Event::Link { .. } | Event::End(..) => return,
             Event::Join if self.standing == Standing::Outside => {
                 let until = now + self.timing.back_off(self.short_lives);
                 self.standing = Standing::BackingOff { until };
@@ -401,7 +395,7 @@ impl Machine {
         self.offer_at = None;
         let admits = view.members.iter().any(|member| member.admitted == view.number);
         let wait = if admits { self.timing.start_up() } else { self.timing.handover() };
-        self.plan_handover(wait);
+        self.hand_over_at = (!is_even(&view)).then_some(self.now + wait);
         self.detector.watch(self.now, &view);
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);
@@ -418,10 +412,6 @@ impl Machine {
         }
     }
 
-    fn plan_handover(&mut self, wait: Duration) {
-        self.hand_over_at = (!is_even(&self.roster.view, &self.spared)).then_some(self.now + wait);
-    }
-
     fn end_life(&mut self, reason: EndReason, out: &mut Vec<Effect>) {
         let Standing::Member { since, .. } = self.standing else { return };
         let was_short = self.now - since < self.timing.settled();
@@ -431,7 +421,6 @@ impl Machine {
         self.standing = Standing::Outside;
         self.me.token = self.me.token.wrapping_add(1);
         self.probes.clear();
-        self.spared.clear();
         out.push(Effect::Ended(reason));
     }
 
@@ -566,7 +555,9 @@ impl Machine {
     }
 
     fn offer_next_view(&mut self, out: &mut Vec<Effect>) {
-        let is_due = self.life().is_some() && self.hand_over_at.is_some_and(|at| at <= self.now);
+        // Members of release 0.9 take a slow one's buckets if the oldest says so, and no other may undo that.
+        let is_oldest = self.life().is_some_and(|it| self.roster.view.lives().next() == Some(it));
+        let is_due = is_oldest && self.hand_over_at.is_some_and(|at| at <= self.now);
         let change =
             self.poll().change(&self.retire, Handover { locks: self.handover_locks, is_due });
         let Some(change) = change.filter(|_| self.own.storage_for.is_some()) else {
@@ -580,7 +571,7 @@ impl Machine {
                 rare!("membership-handover-in-steps");
             }
             self.offer_at = Some(self.now + self.timing.beat());
-            let next = change.apply(&self.roster.view, self.buckets, &self.spared);
+            let next = change.apply(&self.roster.view, self.buckets);
             out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });
         }
     }

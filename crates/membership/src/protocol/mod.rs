@@ -25,7 +25,6 @@ pub(crate) use health::{PathTests, StuckWorker, Vitals};
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use machine::Machine;
 pub(crate) use next_view::Change;
-pub(crate) use next_view::unspared;
 pub use next_view::view_without;
 pub use sickness::Sickness;
 pub use timing::Timing;

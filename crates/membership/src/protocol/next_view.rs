@@ -1,12 +1,11 @@
 //! Computes the view that follows a change, moving as few buckets as it can: those of the departed,
-//! and an even share for each newcomer. A member that is *spared* has no share.
+//! and an even share for each newcomer.
 //!
 //! A bucket that moves serves nobody until its new master has learnt its locks, and a newcomer has
 //! to learn all of its share alone. So it is handed a large share over several views.
 
 use std::collections::BTreeMap;
 
-use baton_host::planted;
 use baton_model::{Assignment, Level, LifeId, Member, Slot, View};
 use baton_storage::Joiner;
 
@@ -25,7 +24,7 @@ pub(crate) struct Change {
 impl Change {
     /// The view after `last`. The first view of a database gets `buckets` buckets, and the newest level
     /// that its members share.
-    pub fn apply(&self, last: &View, buckets: usize, spared: &[LifeId]) -> View {
+    pub fn apply(&self, last: &View, buckets: usize) -> View {
         let mut next = last.clone();
         next.number = last.number.next();
         next.members.retain(|member| !self.evict.contains(&member.life));
@@ -58,46 +57,37 @@ impl Change {
         if next.buckets.is_empty() {
             next.buckets = vec![Assignment { master: LifeId(0), epoch: next.number }; buckets];
         }
-        deal_buckets(&mut next, self.hand_over, spared);
+        deal_buckets(&mut next, self.hand_over);
         next
     }
 }
 
 /// The view that would follow `last` if this life were evicted, and nothing else changed.
 pub fn view_without(last: &View, life: LifeId) -> View {
-    Change { evict: vec![life], ..Change::default() }.apply(last, last.buckets.len(), &[])
+    Change { evict: vec![life], ..Change::default() }.apply(last, last.buckets.len())
 }
 
-/// All members but the `spared`, or all if that leaves none.
-pub(crate) fn unspared(view: &View, spared: &[LifeId]) -> Vec<LifeId> {
-    let spares_all = view.lives().all(|life| spared.contains(&life));
-    view.lives().filter(|life| spares_all || !spared.contains(life)).collect()
-}
-
-/// The buckets of each member that has a share, and those that the spared still master.
-struct Hands(BTreeMap<LifeId, Vec<usize>>, Vec<usize>);
+/// The buckets of each member.
+struct Hands(BTreeMap<LifeId, Vec<usize>>);
 
 impl Hands {
     /// Also returns the buckets whose master is no member.
-    fn of(view: &View, spared: &[LifeId]) -> (Self, Vec<usize>) {
-        let spared = if planted!("laggard-keeps-its-buckets") { &[] } else { spared };
-        let sharers = unspared(view, spared).into_iter();
-        let mut hands: BTreeMap<_, _> = sharers.map(|life| (life, Vec::new())).collect();
-        let (mut surplus, mut loose) = (Vec::new(), Vec::new());
-        for (bucket, Assignment { master, .. }) in view.buckets.iter().enumerate() {
-            let other = if view.has(*master) { &mut surplus } else { &mut loose };
-            hands.get_mut(master).unwrap_or(other).push(bucket);
+    fn of(view: &View) -> (Self, Vec<usize>) {
+        let mut hands: BTreeMap<_, _> = view.lives().map(|life| (life, Vec::new())).collect();
+        let mut loose = Vec::new();
+        for (bucket, assignment) in view.buckets.iter().enumerate() {
+            hands.get_mut(&assignment.master).unwrap_or(&mut loose).push(bucket);
         }
-        (Self(hands, surplus), loose)
+        (Self(hands), loose)
     }
 
     fn are_even(&self) -> bool {
         let sizes = || self.0.values().map(Vec::len);
-        self.1.is_empty() && sizes().max() <= sizes().min().map(|least| least + 1)
+        sizes().max() <= sizes().min().map(|least| least + 1)
     }
 
     fn take_from_fullest(&mut self) -> Option<usize> {
-        self.1.pop().or_else(|| self.0.values_mut().max_by_key(|hand| hand.len())?.pop())
+        self.0.values_mut().max_by_key(|hand| hand.len())?.pop()
     }
 
     /// Ties go to the youngest, so that what was taken for a newcomer reaches one.
@@ -110,12 +100,12 @@ impl Hands {
 }
 
 /// Whether every member has its share of the buckets.
-pub(super) fn is_even(view: &View, spared: &[LifeId]) -> bool {
-    Hands::of(view, spared).0.are_even()
+pub(super) fn is_even(view: &View) -> bool {
+    Hands::of(view).0.are_even()
 }
 
-fn deal_buckets(view: &mut View, hand_over: usize, spared: &[LifeId]) {
-    let (mut hands, loose) = Hands::of(view, spared);
+fn deal_buckets(view: &mut View, hand_over: usize) {
+    let (mut hands, loose) = Hands::of(view);
     loose.into_iter().for_each(|bucket| hands.give_to_emptiest(bucket, view));
     for _ in 0..hand_over {
         if hands.are_even() {
@@ -146,32 +136,14 @@ mod tests {
     #[test]
     fn a_newcomer_gets_its_share_in_steps_and_no_bucket_moves_twice() {
         let change = |admit| Change { admit, hand_over: 100, ..Change::default() };
-        let first = change((0..3).map(joiner).collect()).apply(&View::default(), 1000, &[]);
-        let mut view = change(vec![joiner(3)]).apply(&first, 0, &[]);
+        let first = change((0..3).map(joiner).collect()).apply(&View::default(), 1000);
+        let mut view = change(vec![joiner(3)]).apply(&first, 0);
         for share in [100, 200, 250] {
             let moved = first.buckets.iter().zip(&view.buckets).filter(|(old, new)| old != new);
             let masters: Vec<_> = moved.map(|(_, new)| new.master).collect();
-            assert_eq!((masters, is_even(&view, &[])), (vec![view.last_life; share], share == 250));
-            view = change(Vec::new()).apply(&view, 0, &[]);
+            assert_eq!((masters, is_even(&view)), (vec![view.last_life; share], share == 250));
+            view = change(Vec::new()).apply(&view, 0);
         }
-    }
-
-    #[test]
-    fn a_spared_member_hands_over_in_steps_and_inherits_only_if_it_is_the_last() {
-        let change = |evict| Change { evict, hand_over: 100, ..Change::default() };
-        let admit = (0..4).map(joiner).collect();
-        let mut view = Change { admit, ..Change::default() }.apply(&View::default(), 1000, &[]);
-        let spared = [LifeId(2)];
-        let share = |view: &View| view.buckets.iter().filter(|it| it.master == spared[0]).count();
-        for left in [150, 50, 0] {
-            view = change(Vec::new()).apply(&view, 0, &spared);
-            assert_eq!((share(&view), is_even(&view, &spared)), (left, left == 0));
-        }
-        assert!(!is_even(&view, &[]));
-        view = change(vec![LifeId(1)]).apply(&view, 0, &spared);
-        assert_eq!(share(&view), 0);
-        view = change(vec![LifeId(3), LifeId(4)]).apply(&view, 0, &spared);
-        assert_eq!((share(&view), is_even(&view, &spared)), (1000, true));
     }
 
     proptest! {
@@ -181,7 +153,7 @@ mod tests {
             steps in prop::collection::vec((any::<u16>(), 0..3u16), 1..12),
         ) {
             let mut view = Change { admit: vec![joiner(0)], ..Change::default() }
-                .apply(&View::default(), buckets, &[]);
+                .apply(&View::default(), buckets);
             for (step, (doomed, joining)) in (1..).zip(steps) {
                 let others = view.lives().skip(1).enumerate();
                 let evict: Vec<_> =
@@ -189,7 +161,7 @@ mod tests {
                 let admit = (0..joining).map(|i| joiner(step * 3 + i)).collect();
                 let change =
                     Change { evict: evict.clone(), admit, retire: vec![], hand_over: usize::MAX };
-                let next = change.apply(&view, 0, &[]);
+                let next = change.apply(&view, 0);
 
                 for (old, new) in view.buckets.iter().zip(&next.buckets) {
                     prop_assert!(next.has(new.master));

@@ -48,6 +48,9 @@ const PARTING_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const FAREWELL_TIME: Duration = Duration::from_millis(250);
 /// How long a node's connection stays open behind the news that its client is gone.
 const ARRIVAL_TIME: Duration = Duration::from_millis(50);
+/// A client with no time to spare leaves a slow node after this long, and one that has some takes its place. It
+/// would otherwise fall ever further behind, since idle sessions are the first to move (journal/laggards.md).
+const TURN: Duration = Duration::from_secs(1);
 
 struct Relay<'s> {
     shared: &'s Shared,
@@ -403,7 +406,13 @@ impl Relay<'_> {
             }
             Mobility::Free | Mobility::Near(_) => {
                 place.set_drawn(false);
-                place.node.take_surplus().then_some(None)
+                if place.node.take_surplus() {
+                    return Some(None);
+                }
+                let has_had_its_turn = place.node.is_reduced()
+                    && self.session.time_pressed() >= TURN
+                    && !planted!("pressed-session-stays-on-a-slow-node");
+                has_had_its_turn.then(|| self.shared.nodes.emptiest_sound())?.map(Some)
             }
         }
     }

@@ -30,6 +30,9 @@ use state::State;
 /// A request may be what kills nodes, so it does not run again once this many have died under it.
 const MOST_DEATHS: usize = 3;
 
+/// A client's pause makes up for so many times as long a wait.
+const RESPITE: u32 = 8;
+
 pub struct Session {
     requests: Requests,
     replies: Replies,
@@ -44,6 +47,8 @@ pub struct Session {
     chance: Mobility,
     waiting_since: Instant,
     answered_at: Option<Instant>,
+    /// From when its client has hardly paused between transactions on this node.
+    pressed_since: Instant,
     is_cancelled: bool,
     /// The lives that have ended while they had the first unanswered request.
     deaths: Vec<LifeId>,
@@ -95,6 +100,7 @@ impl Session {
             chance: Mobility::Pinned,
             waiting_since: now,
             answered_at: None,
+            pressed_since: now,
             is_cancelled: false,
             deaths: Vec::new(),
             suspect: None,
@@ -116,6 +122,9 @@ impl Session {
     }
 
     pub fn receive_requests(&mut self, bytes: &[u8], now: Instant) {
+        if let Some(answered_at) = self.answered_at().filter(|_| self.is_at_rest()) {
+            self.pressed_since = now.min(self.pressed_since + (now - answered_at) * RESPITE);
+        }
         // A client may leave an exchange open for long, and waits for nothing meanwhile.
         if self.requests.unanswered.is_empty() && !self.requests.has_unsent() {
             self.waiting_since = now;
@@ -256,6 +265,9 @@ impl Session {
                 self.deaths.clear();
             }
         }
+        if note.seat.is_some() {
+            self.pressed_since = now;
+        }
         self.node = note.seat.map_or(self.node, |seat| Attachment::Seated(seat.life));
         (self.is_busy, self.mobility) = (note.is_busy, note.mobility);
         if note.mobility != Mobility::Pinned {
@@ -293,6 +305,11 @@ impl Session {
     /// When its last request was answered, if there was one and no other has come.
     pub fn answered_at(&self) -> Option<Instant> {
         self.answered_at.filter(|_| !self.is_waiting())
+    }
+
+    /// For how long its client has had no time to spare, as one that is behind with its work has none.
+    pub fn time_pressed(&self) -> Duration {
+        self.answered_at.map_or(Duration::ZERO, |it| it - self.pressed_since)
     }
 
     pub fn is_between_replies(&self) -> bool {

@@ -8,10 +8,10 @@ use crate::moves::shares;
 use crate::raw::Raw;
 use crate::stage::{Stage, millis, tell, tell_against};
 
-const CLIENTS: usize = 12;
+pub const CLIENTS: usize = 12;
 
 /// Each has a row of its own, and all rows lie in one leaf.
-async fn neighbours(stage: &Stage) -> Vec<Raw> {
+pub async fn neighbours(stage: &Stage) -> Vec<Raw> {
     let table = "CREATE TABLE counter (id int PRIMARY KEY, n int)";
     let rows = format!("INSERT INTO counter SELECT generate_series(1, {CLIENTS}), 0");
     stage.direct().await.say(&format!("{table}; {rows}")).await;
@@ -19,7 +19,7 @@ async fn neighbours(stage: &Stage) -> Vec<Raw> {
 }
 
 /// Has each client run its statement, with pauses of so many milliseconds, while `meanwhile` lasts. Returns how many ran.
-async fn keep_busy(
+pub async fn keep_busy(
     clients: &mut [Raw],
     (statement, pause): (impl Fn(usize) -> String, u64),
     meanwhile: impl Future<Output = ()>,
@@ -41,7 +41,7 @@ async fn keep_busy(
     count.get()
 }
 
-fn add(id: usize) -> String {
+pub fn add(id: usize) -> String {
     format!("UPDATE counter SET n = n + 1 WHERE id = {id}")
 }
 

@@ -15,6 +15,7 @@ mod gathering;
 mod grants;
 mod history;
 mod hot_rows;
+mod laggards;
 mod limits;
 mod logins;
 mod losses;

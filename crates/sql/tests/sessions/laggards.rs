@@ -1,4 +1,4 @@
-//! A slow node is spared all work for the others, so that it hardly slows them.
+//! A slow node is spared its sessions, its homes and its roles, so that it slows the others less.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use baton_host::{now, sleep};
 use baton_simhost::{Delay, Machine};
 use futures::future::join_all;
 
+use crate::harness::Node;
 use crate::overload::{Shape, open_bank_on, start_nodes};
 
 const CLIENTS: usize = 80;
@@ -18,8 +19,7 @@ const SOUND_LINK: Delay = Delay::micros(1500, 2000);
 struct Phase {
     /// The mean of the payments whose clients are on sound nodes.
     millis: f64,
-    /// Those that the slow nodes master.
-    buckets: usize,
+    view: u32,
     /// The share of the slow nodes' payments that they have forwarded.
     forwarded: f64,
 }
@@ -54,7 +54,7 @@ async fn phases() -> [Phase; 3] {
         assert!(lives.iter().all(|&it| view.has(it)), "a slow node has left");
         Phase {
             millis: time / count,
-            buckets: view.buckets.iter().filter(|it| lives.contains(&it.master)).count(),
+            view: view.number.0,
             forwarded: (errands() - earlier_errands) as f64 / on_slow,
         }
     };
@@ -79,20 +79,59 @@ fn spares_them_for_a_while(seed: u64, bug: Option<&str>) {
     };
     let [before, during, after] = baton_simhost::run_with(config, phases()).output;
     println!("{seed} {bug:?}: {before:.2?}, {during:.2?}, {after:.2?}");
-    assert!(during.buckets == 0 && during.forwarded > 0.9, "they have kept some work");
-    assert!(during.millis < 2.0 * before.millis, "they slow the others");
-    assert_eq!(after.buckets, before.buckets);
+    assert!(during.forwarded > 0.9, "they have kept some work");
+    // They still master a quarter of the blocks, so a payment waits for about one late packet.
+    assert!(during.millis < before.millis + 35.0, "they slow the others");
+    assert!(after.forwarded < 0.5, "they have not got their work back");
+    assert_eq!(after.view, before.view);
 }
 
 #[test]
-fn they_master_nothing_and_run_nothing_until_they_have_recovered() {
+fn they_run_nothing_until_they_have_recovered() {
     (1..=3).for_each(|seed| spares_them_for_a_while(seed, None));
 }
 
 #[test]
-fn it_takes_their_buckets_and_their_homes_too() {
-    for bug in ["laggard-keeps-its-buckets", "laggard-keeps-its-homes"] {
-        let run = || spares_them_for_a_while(1, Some(bug));
-        assert!(std::panic::catch_unwind(run).is_err(), "{bug}");
-    }
+fn it_takes_their_homes_too() {
+    let run = || spares_them_for_a_while(1, Some("laggard-keeps-its-homes"));
+    assert!(std::panic::catch_unwind(run).is_err());
+}
+
+#[test]
+fn the_others_draws_from_a_sequence_do_not_wait_for_the_oldest() {
+    baton_simhost::run(1, async {
+        let nodes = start_nodes(NODES as u16).await;
+        let (mut owner, sessions) = open_bank_on(&nodes, Shape::Adding, CLIENTS).await;
+        owner.run("CREATE SEQUENCE s").await;
+        let far = nodes[0].machine;
+        Machine::all().for_each(|to| far.link_to(to).set_delay(Delay::exactly_micros(40_000)));
+        let (start, is_over) = (now(), Cell::new(false));
+        let pay = async |mut session| {
+            while !is_over.get() {
+                let next = now() + Duration::from_millis(150);
+                Shape::Adding.pay(&mut session).await;
+                baton_host::sleep_until(next).await;
+            }
+        };
+        let draw = async |node: &Node| {
+            let (mut session, mut times) = (node.connect().await, Vec::new());
+            for _ in 0..50 {
+                let began = now();
+                session.ask("SELECT nextval('s')").await;
+                times.push(began.elapsed());
+            }
+            times.sort_unstable();
+            assert!(times[40] < Duration::from_millis(10), "{times:?}");
+        };
+        let story = async {
+            while !nodes.iter().all(|it| it.life().is_spared(nodes[0].life().id())) {
+                assert!(start.elapsed() < Duration::from_secs(20), "it is not spared");
+                sleep(Duration::from_secs(1)).await;
+            }
+            join_all(nodes[1..5].iter().map(draw)).await;
+            is_over.set(true);
+        };
+        futures::join!(join_all(sessions.into_iter().map(pay)), story);
+        assert_eq!(owner.ask("SELECT last_value FROM s").await, "200, SELECT 1");
+    });
 }

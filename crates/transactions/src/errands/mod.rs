@@ -8,6 +8,7 @@
 //!
 //! - `placement`: which leaves are contended, and where their homes are.
 //! - `hub_share`: how many of them one home takes.
+//! - `deal`: how the rest are spread.
 //! - `post_homes`, `spots`, `trail`: which places take posts, what they are called, and which keys they have.
 //! - `territories`: which tenants' transactions each member runs.
 //! - `routing`, `planning`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
@@ -19,6 +20,7 @@
 
 pub mod cipher;
 mod clear_replies;
+mod deal;
 pub mod home;
 pub mod hub_share;
 pub mod itinerary;

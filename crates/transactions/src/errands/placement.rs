@@ -14,6 +14,7 @@ use baton_model::{BlockId, HashMap, LifeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::deal::{Deal, Reduced};
 use super::hub_share::{HubShare, Load};
 use super::post_homes::{PostPlanner, Visit};
 use crate::Config;
@@ -247,11 +248,11 @@ impl Planner {
     }
 
     /// Ends a period.
-    pub fn plan(&mut self, members: &[LifeId]) -> Plan {
+    pub fn plan(&mut self, members: &[LifeId], reduced: &Reduced) -> Plan {
         let (hub, loads) = (self.hub(members), std::mem::take(&mut self.loads));
         self.hub_share.adjust(hub, &loads, self.period);
-        let mut plan = self.choose_leaves(members);
-        self.choose_homes(&mut plan, members);
+        let (mut plan, mut deal) = (self.choose_leaves(members), Deal::new(members, reduced));
+        self.choose_homes(&mut plan, members, &mut deal);
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
 
         let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY);
@@ -262,7 +263,11 @@ impl Planner {
             lead.fade(fade);
             *writes + *reads > forgotten
         });
-        Plan { posts: self.posts.plan(members, &plan), leaves: plan, hub_share: self.hub_share }
+        Plan {
+            posts: self.posts.plan(members, &plan, &mut deal),
+            leaves: plan,
+            hub_share: self.hub_share,
+        }
     }
 
     fn hub(&self, members: &[LifeId]) -> Option<LifeId> {
@@ -310,24 +315,12 @@ impl Planner {
         hot.into_iter().map(place).collect()
     }
 
-    fn choose_homes(&self, plan: &mut [Placed], members: &[LifeId]) {
+    fn choose_homes(&self, plan: &mut [Placed], members: &[LifeId], deal: &mut Deal) {
         let hub =
             self.hub(members).or_else(|| plan.iter().find(|it| it.is_at_hub).map(|it| it.home));
         let hub = hub.filter(|hub| members.contains(hub)).unwrap_or(members[0]);
-
-        let mut loads = Vec::from_iter(members.iter().map(|&member| (member, 0.0)));
-        let fair_load = plan.iter().map(|it| it.rate).sum::<f32>() / members.len() as f32;
-        plan.iter_mut().filter(|it| it.is_at_hub).for_each(|it| it.home = hub);
-        let (at_hub, others): (Vec<_>, Vec<_>) = plan.iter_mut().partition(|it| it.is_at_hub);
-        for placed in at_hub.into_iter().chain(others) {
-            let load_of = |member| loads.iter().find(|it| it.0 == member).map(|it| it.1);
-            let leader = self.heat[&placed.leaf].leader_by(0.5).filter(|it| members.contains(it));
-            let may_stay =
-                placed.is_at_hub || load_of(placed.home).is_some_and(|it| it <= fair_load);
-            let idlest = || loads.iter().min_by(|a, b| a.1.total_cmp(&b.1)).expect("a member").0;
-            placed.home = leader.or(may_stay.then_some(placed.home)).unwrap_or_else(idlest);
-            loads.iter_mut().filter(|it| it.0 == placed.home).for_each(|it| it.1 += placed.rate);
-        }
+        let leader = |it: &Placed| self.heat[&it.leaf].leader_by(0.5);
+        deal.spread(plan, |it| if it.is_at_hub { Some(hub) } else { leader(it) });
     }
 }
 
@@ -348,7 +341,7 @@ mod tests {
         let samples = Samples { weight: 20, transactions, ..Samples::default() };
         let period = |_| {
             writers.iter().for_each(|&writer| planner.count(writer, &samples));
-            planner.plan(&MEMBERS)
+            planner.plan(&MEMBERS, &[])
         };
         Vec::from_iter((0..100).map(period)).pop().unwrap()
     }
@@ -401,7 +394,7 @@ mod tests {
                 .iter()
                 .zip(&period)
                 .for_each(|(&member, samples)| planner.count(member, samples));
-            planner.plan(&MEMBERS).leaves.len()
+            planner.plan(&MEMBERS, &[]).leaves.len()
         };
         assert_eq!([placed_beside(10), placed_beside(300)], [0, 1]);
     }
@@ -418,12 +411,88 @@ mod tests {
     fn a_new_planner_keeps_the_homes_and_a_dead_hub_has_one_successor() {
         let work: &[&[u64]] = &[&[1, 2], &[2, 3], &[4], &[5]];
         let plan = settle(&mut planner(), &MEMBERS, work);
-        assert_eq!(homes(&Planner::new(&Config::default(), &plan).plan(&MEMBERS)), homes(&plan));
+        assert_eq!(
+            homes(&Planner::new(&Config::default(), &plan).plan(&MEMBERS, &[])),
+            homes(&plan)
+        );
 
         let hub = Vec::from_iter(plan.leaves.iter().filter(|it| it.is_at_hub));
         let survivors = Vec::from_iter(MEMBERS.into_iter().filter(|&it| it != hub[0].home));
         let successor = hub[0].living_home(&survivors);
         assert!(hub.len() == 3 && survivors.contains(&successor));
         assert!(hub.iter().all(|it| it.living_home(&survivors) == successor));
+    }
+
+    /// Sixteen members, each with 256 samples a period of 4,000 additions a second to leaves by Zipf's law.
+    struct Skewed(Planner, Vec<LifeId>, u64);
+
+    impl Skewed {
+        fn new() -> Self {
+            let mut skewed = Self(planner(), (1..=16).map(LifeId).collect(), 1);
+            skewed.after(60, &[]);
+            skewed
+        }
+
+        fn after(&mut self, periods: u32, reduced: &[(LifeId, u8)]) -> Vec<Placed> {
+            let Self(planner, members, random) = self;
+            let mut add = |_| {
+                *random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                let share = (*random >> 11) as f64 / (1u64 << 53) as f64;
+                let leaf = BlockId((0.93 + 4.08 * share).powi(10).round() as u64);
+                LeafUses::from_iter([LeafUse { leaf, usage: Usage::Add }])
+            };
+            let period = |_| {
+                for &member in &*members {
+                    let transactions = (0..256).map(&mut add).collect();
+                    planner
+                        .count(member, &Samples { weight: 4, transactions, ..Samples::default() });
+                }
+                planner.plan(members, reduced).leaves
+            };
+            Vec::from_iter((0..periods).map(period)).pop().unwrap()
+        }
+    }
+
+    /// In even shares.
+    fn load_of(plan: &[Placed], member: LifeId) -> f32 {
+        let own = plan.iter().filter(|it| it.home == member);
+        16.0 * own.map(|it| it.rate).sum::<f32>() / plan.iter().map(|it| it.rate).sum::<f32>()
+    }
+
+    #[test]
+    fn a_steady_load_has_even_homes_that_seldom_move() {
+        let mut skewed = Skewed::new();
+        let plans = Vec::from_iter((0..40).map(|_| skewed.after(1, &[])));
+        let has_moved = |before: &[Placed], it: &Placed| {
+            before.iter().any(|old| old.leaf == it.leaf && old.home != it.home)
+        };
+        let moves =
+            |pair: &[Vec<Placed>]| pair[1].iter().filter(|it| has_moved(&pair[0], it)).count();
+        let (moves, plan) = (plans.windows(2).map(moves).sum::<usize>(), &plans[39]);
+        assert!(moves < 20, "{moves} moves of {} homes in 10 s", plan.len());
+        assert!(
+            plan[1..].iter().all(|it| it.home != plan[0].home && load_of(plan, it.home) < 1.35)
+        );
+    }
+
+    #[test]
+    fn a_slow_member_gives_up_its_homes_but_for_one_that_would_slow_any_other() {
+        let mut skewed = Skewed::new();
+        let before = skewed.after(1, &[]);
+        let [hottest, slow, slowest] = [0, 5, 6].map(|rank| before[rank].home);
+        let plan = skewed.after(1, &[(hottest, 0), (slow, 30), (slowest, 0)]);
+        assert_eq!((plan[0].home, load_of(&plan, slowest)), (hottest, 0.0));
+        assert!(load_of(&plan, slow) < 0.5);
+    }
+
+    #[test]
+    fn a_dead_members_homes_are_spread_and_its_next_life_gets_few_at_first() {
+        let (mut skewed, newcomer) = (Skewed::new(), LifeId(17));
+        let dead = skewed.after(1, &[])[9].home;
+        skewed.1.retain(|&it| it != dead);
+        skewed.1.push(newcomer);
+        let plan = skewed.after(2, &[(newcomer, 10)]);
+        assert!(load_of(&plan, dead) == 0.0 && load_of(&plan, newcomer) < 0.15);
+        assert!(plan[1..].iter().all(|it| load_of(&plan, it.home) < 1.45));
     }
 }

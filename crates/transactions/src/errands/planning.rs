@@ -112,7 +112,9 @@ impl NodeState {
             planner.count(from, &samples);
             baton_host::yield_now().await;
         }
-        let (was_idle, plan) = (planner.is_idle(), planner.plan(&self.homeowners(view)));
+        let (was_idle, mut reduced) = (planner.is_idle(), routing.reduced.lock().clone());
+        reduced.retain(|_| !baton_host::planted!("laggard-keeps-its-homes"));
+        let plan = planner.plan(&self.homeowners(view), &reduced);
         if was_idle && routing.plan.lock().is_empty() {
             return;
         }

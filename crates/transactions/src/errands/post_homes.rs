@@ -18,6 +18,7 @@ use std::time::Duration;
 use baton_model::{BlockId, HashMap, LifeId};
 use serde::{Deserialize, Serialize};
 
+use super::deal::Deal;
 use super::placement::{Lead, MAX_PLACED, MEMORY, Placed};
 use crate::Config;
 
@@ -64,10 +65,11 @@ struct Scans {
 }
 
 impl Scans {
-    fn leader(self, inserts: f32) -> Option<LifeId> {
-        self.lead
-            .by(SURE_LEAD.max(self.samples / 2.0))
-            .filter(|_| self.rate * POSTS_IN_A_LOAN >= inserts)
+    /// Any lead will do for the spot's present `home`.
+    fn leader(self, inserts: f32, home: LifeId) -> Option<LifeId> {
+        let keeper = self.lead.by(0.0).filter(|&it| it == home);
+        let leader = self.lead.by(SURE_LEAD.max(self.samples / 2.0)).or(keeper);
+        leader.filter(|_| self.rate * POSTS_IN_A_LOAN >= inserts)
     }
 
     fn fade(&mut self, factor: f32) {
@@ -124,7 +126,12 @@ impl PostPlanner {
     }
 
     /// Ends a period. A spot that is among the `contended` leaves takes its posts where its errands go.
-    pub fn plan(&mut self, members: &[LifeId], contended: &[Placed]) -> Vec<Placed> {
+    pub fn plan(
+        &mut self,
+        members: &[LifeId],
+        contended: &[Placed],
+        deal: &mut Deal,
+    ) -> Vec<Placed> {
         let has_queue = |&(spot, demand): &(&BlockId, &Demand)| {
             let margin = if self.placed.contains_key(spot) { 0.5 } else { 1.0 };
             demand.queue >= margin * self.threshold && demand.lead.by(0.95 * demand.rate).is_none()
@@ -133,32 +140,28 @@ impl PostPlanner {
         spots.sort_unstable_by(|a, b| b.1.rate.total_cmp(&a.1.rate).then(a.0.cmp(b.0)));
         spots.truncate(MAX_PLACED);
 
-        let (mut loads, mut plan) = (HashMap::<LifeId, f32>::default(), Vec::new());
-        for placed in contended.iter().chain(self.placed.values()) {
-            *loads.entry(placed.home).or_default() += placed.rate;
-        }
         let contended = HashMap::from_iter(contended.iter().map(|it| (it.leaf, it)));
-        for (&spot, &Demand { rate, lead, scans, .. }) in spots {
-            let leader =
-                lead.by(0.5 * rate).or(scans.leader(rate)).filter(|it| members.contains(it));
-            let before = self.placed.get(&spot).map(|it| it.living_home(members));
-            let home = leader.or(before).unwrap_or_else(|| {
-                let load = |member: &LifeId| loads.get(member).copied().unwrap_or_default();
-                let idlest = members.iter().min_by(|a, b| load(a).total_cmp(&load(b)));
-                let idlest = *idlest.expect("a member");
-                *loads.entry(idlest).or_default() += rate;
-                idlest
-            });
+        let place = |(&spot, &Demand { rate, .. }): (&BlockId, &Demand)| {
             let own = Placed {
                 leaf: spot,
-                home,
+                home: self
+                    .placed
+                    .get(&spot)
+                    .map_or(LifeId::default(), |it| it.living_home(members)),
                 is_at_hub: false,
                 attracts_readers: false,
                 takes_additions: false,
                 rate,
             };
-            plan.push(Placed { rate, ..**contended.get(&spot).unwrap_or(&&own) });
-        }
+            Placed { rate, ..**contended.get(&spot).unwrap_or(&&own) }
+        };
+        let mut plan = Vec::from_iter(spots.into_iter().map(place));
+        deal.spread(&mut plan, |it| {
+            let Demand { rate, lead, scans, .. } = self.demand[&it.leaf];
+            let is_held = contended.contains_key(&it.leaf);
+            let leader = || lead.by(0.5 * rate).or(scans.leader(rate, it.home));
+            is_held.then_some(it.home).or_else(leader)
+        });
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
 
         let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY / 2.0);
@@ -189,7 +192,7 @@ mod tests {
         let mut planner = PostPlanner::new(&Config::default(), &[]);
         let period = |_| {
             visitors.iter().for_each(|&visitor| planner.count(visitor, &visits, 25));
-            planner.plan(&MEMBERS, contended)
+            planner.plan(&MEMBERS, contended, &mut Deal::new(&MEMBERS, &[]))
         };
         Vec::from_iter((0..100).map(period)).pop().unwrap()
     }
@@ -219,7 +222,7 @@ mod tests {
                 scanners
                     .iter()
                     .for_each(|&member| planner.count(member, &visit(Purpose::Scan), 25));
-                planner.plan(&MEMBERS, &[])
+                planner.plan(&MEMBERS, &[], &mut Deal::new(&MEMBERS, &[]))
             };
             Vec::from_iter((0..100).map(period)).pop().unwrap()[0].home
         };

@@ -36,6 +36,7 @@ pub struct Routing {
     pub(super) redrawn: tokio::sync::Notify,
     /// One node has all work, so territories don't count.
     pub(super) is_gathered: AtomicBool,
+    pub(super) reduced: Mutex<Vec<(LifeId, u8)>>,
     /// Samples that come before then are of sessions that have moved since.
     pub(super) outdated_until: Mutex<Instant>,
     /// Gives the waits of all this node's transactions so far.
@@ -80,8 +81,18 @@ impl Default for Routing {
     fn default() -> Self {
         let routers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
         let (plan, arrivals, surveys, is_gathered, outdated_until, load_meter) = Default::default();
-        let redrawn = Default::default();
-        Self { routers, plan, arrivals, surveys, redrawn, is_gathered, outdated_until, load_meter }
+        let (redrawn, reduced) = Default::default();
+        Self {
+            routers,
+            plan,
+            arrivals,
+            surveys,
+            redrawn,
+            is_gathered,
+            reduced,
+            outdated_until,
+            load_meter,
+        }
     }
 }
 
@@ -177,6 +188,11 @@ impl Database {
     /// Says whether one node is to have all work.
     pub fn set_gathered(&self, is_gathered: bool) {
         self.0.errands.routing.is_gathered.store(is_gathered, Relaxed);
+    }
+
+    /// Names the members that are slow or new, each with the percentage of an even share of homes that it is to have.
+    pub fn reduce_shares(&self, reduced: &[(LifeId, u8)]) {
+        reduced.clone_into(&mut self.0.errands.routing.reduced.lock());
     }
 
     /// Tells the planner of a transaction that was not routed.

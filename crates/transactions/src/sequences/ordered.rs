@@ -4,12 +4,17 @@
 //! others send it their draws in batches. A node that draws in bulk, or more than all others together, is *lent*
 //! the values and needs no messages. The coordinator passes the others' draws on to it, until it has lost its lead.
 //!
-//! Order rests on three things:
+//! While the coordinator is spared for being slow, the others send their draws to the steward, which makes them as
+//! its own. So it is soon lent the values, and the coordinator is needed only when those run out.
+//!
+//! Order rests on four things:
 //!
 //! - A draw joins only a batch that has yet to be sent, and no values are left over from one.
 //! - A coordinator changes only by being fenced, and may go on answering for a while after that. So
 //!   its successor serves nothing until every member has adopted a view that fences it, and has
 //!   dropped what it was lent.
+//! - A fenced borrower may go on answering too. So the coordinator serves nothing after such a loan until every
+//!   member has adopted the fence.
 //! - A fenced node's own draws are never shown or committed (rule 17).
 
 use std::sync::Arc;
@@ -17,14 +22,14 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
-use baton_model::{LifeId, View};
+use baton_model::{Level, LifeId, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, oneshot};
 
 use super::portions::Range;
 use super::{ById, RangeLength, Sequence, SequenceState};
 use crate::database::NodeState;
-use crate::peers::{Answer, Question};
+use crate::peers::{Answer, Message, Question};
 use crate::watched::Watched;
 use crate::{Connection, Error, Result};
 
@@ -197,6 +202,20 @@ impl Counters {
     }
 }
 
+enum Draw {
+    Made(i64),
+    Batched(oneshot::Receiver<Result<i64>>),
+}
+
+impl Draw {
+    async fn value(self) -> Result<i64> {
+        match self {
+            Self::Made(value) => Ok(value),
+            Self::Batched(value) => value.await.map_err(|_| Error::Evicted)?,
+        }
+    }
+}
+
 /// The side of a node that draws.
 impl NodeState {
     async fn ask_coordinator(
@@ -234,6 +253,65 @@ impl NodeState {
         }
     }
 
+    /// Sends a batch to the steward if there is need of one, or else to the coordinator.
+    async fn send_batch(
+        &self,
+        sequence: &Sequence,
+        count: u64,
+        is_bulk: bool,
+    ) -> Result<(LifeId, Reply)> {
+        // Draws go only to older members, so no two that disagree on the steward wait for each other.
+        let stands_in = |steward: LifeId| {
+            let view = self.life.view();
+            view.level >= Level::FOURTH && view.lives().next() < Some(steward) && steward < self.id
+        };
+        while let Some(steward) = Some(self.life.steward()).filter(|&it| !is_bulk && stands_in(it))
+        {
+            rare!("sequence: the steward draws for another node");
+            let number = self.unique_number();
+            match self.call(steward, number, &Message::Draws(number, *sequence, count)).await? {
+                Some(Answer::Sequence(reply)) => return Ok((steward, reply)),
+                Some(other) => unreachable!("sent draws to the steward, and got {other:?}"),
+                None => rare!("sequence: its steward dies"),
+            }
+        }
+        self.ask_coordinator(sequence, Request::Draw { count, is_bulk }).await
+    }
+
+    /// The steward's side of [`Self::send_batch`].
+    pub(crate) async fn draw_for_another(
+        self: &Arc<Self>,
+        sequence: &Sequence,
+        count: u64,
+    ) -> Result<Reply> {
+        self.until_open().await;
+        let mut ranges = Vec::new();
+        for draw in Vec::from_iter((0..count).map(|_| self.draw(sequence, false))) {
+            match draw.value().await {
+                Ok(next) => ranges.push(Range { next, count: 1 }),
+                Err(Error::SequenceExhausted) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Reply::Drawn(ranges, None))
+    }
+
+    /// Takes a value that is in hand, or else joins the next batch.
+    fn draw(self: &Arc<Self>, sequence: &Sequence, is_bulk: bool) -> Draw {
+        let counter = self.sequences.ordered.get(sequence);
+        let mut hand = counter.hand.lock();
+        if let Some(value) = hand.take(self.id, 1, sequence.increment) {
+            return Draw::Made(value.next);
+        }
+        let (draw, value) = oneshot::channel();
+        hand.batch.push(draw);
+        hand.is_bulk |= is_bulk;
+        if !std::mem::replace(&mut hand.is_asking, true) {
+            self.life.spawn(self.clone().send_draws(*sequence, counter.clone()));
+        }
+        Draw::Batched(value)
+    }
+
     /// Sends one batch after another, until no draw is waiting.
     async fn send_draws(self: Arc<Self>, sequence: Sequence, counter: Arc<Counter>) {
         let step = sequence.increment;
@@ -252,23 +330,24 @@ impl NodeState {
             if batch.is_empty() {
                 return;
             }
-            let request = Request::Draw { count: batch.len() as u64, is_bulk };
-            let (ranges, error) = match self.ask_coordinator(&sequence, request).await {
-                Ok((lender, Reply::Drawn(ranges, lent))) => {
-                    if let Some((number, supply)) = lent {
-                        let turn = if is_bulk { BULK_TURN } else { Duration::ZERO };
-                        let loan = Loan { lender, number, kept_until: baton_host::now() + turn };
-                        counter.hand.update(|hand| {
-                            (hand.supply, hand.loan) = (supply, Some(loan));
-                            hand.lead = Lead(self.id, self.config.draws_before_loan.into());
-                            hand.drop_void_loan(&self.life.view());
-                        });
+            let (ranges, error) =
+                match self.send_batch(&sequence, batch.len() as u64, is_bulk).await {
+                    Ok((lender, Reply::Drawn(ranges, lent))) => {
+                        if let Some((number, supply)) = lent {
+                            let turn = if is_bulk { BULK_TURN } else { Duration::ZERO };
+                            let loan =
+                                Loan { lender, number, kept_until: baton_host::now() + turn };
+                            counter.hand.update(|hand| {
+                                (hand.supply, hand.loan) = (supply, Some(loan));
+                                hand.lead = Lead(self.id, self.config.draws_before_loan.into());
+                                hand.drop_void_loan(&self.life.view());
+                            });
+                        }
+                        (ranges, Error::SequenceExhausted)
                     }
-                    (ranges, Error::SequenceExhausted)
-                }
-                Ok((_, other)) => unreachable!("drew from a sequence, and got {other:?}"),
-                Err(error) => (Vec::new(), error),
-            };
+                    Ok((_, other)) => unreachable!("drew from a sequence, and got {other:?}"),
+                    Err(error) => (Vec::new(), error),
+                };
             let mut values = ranges.into_iter().flat_map(|range| range.values(step));
             for draw in batch {
                 let _gave_up = draw.send(values.next().ok_or_else(|| error.clone()));
@@ -326,11 +405,15 @@ impl NodeState {
         if let Some((borrower, number)) = ledger.lent {
             rare!("sequence: a loan is recalled");
             let recall = Question::Sequence(*sequence, Request::Recall(number));
-            if !planted!("sequence-loan-not-recalled")
-                && let Some(Answer::Sequence(Reply::Returned(supply))) =
-                    Box::pin(self.ask(borrower, recall)).await?
-            {
-                counter.hand.lock().supply = supply;
+            if !planted!("sequence-loan-not-recalled") {
+                match Box::pin(self.ask(borrower, recall)).await? {
+                    Some(Answer::Sequence(Reply::Returned(supply))) => {
+                        counter.hand.lock().supply = supply;
+                    }
+                    Some(other) => unreachable!("recalled a loan, and got {other:?}"),
+                    None if planted!("sequence-fenced-steward-is-still-heard") => {}
+                    None => Box::pin(self.ask_all(Question::HasView)).await?,
+                }
             }
             ledger.lent = None;
             if borrower != from {
@@ -415,22 +498,11 @@ impl NodeState {
 
 impl Connection {
     pub(super) async fn next_ordered_value(&self, sequence: &Sequence) -> Result<i64> {
-        let (node, draws) = (self.node(), &self.0.draws);
+        let draws = &self.0.draws;
         draws.update(|draws| draws.saturating_add(1));
-        let counter = node.sequences.ordered.get(sequence);
-        let value = {
-            let mut hand = counter.hand.lock();
-            if let Some(value) = hand.take(node.id, 1, sequence.increment) {
-                return Ok(value.next);
-            }
-            let (draw, value) = oneshot::channel();
-            hand.batch.push(draw);
-            hand.is_bulk |= draws.get() >= BULK;
-            if !std::mem::replace(&mut hand.is_asking, true) {
-                node.life.spawn(node.clone().send_draws(*sequence, counter.clone()));
-            }
-            value
-        };
-        self.interruptible(Cause::Sequence.during(value)).await?.map_err(|_| Error::Evicted)?
+        match self.node().draw(sequence, draws.get() >= BULK) {
+            Draw::Made(value) => Ok(value),
+            batched => self.interruptible(Cause::Sequence.during(batched.value())).await?,
+        }
     }
 }

@@ -168,6 +168,89 @@ fn a_borrower_that_hears_late_of_the_coordinators_death_draws_in_order() {
     });
 }
 
+fn spare_the_coordinator(cluster: &Cluster) {
+    cluster.nodes.iter().for_each(|it| it.life.spare(&[cluster.nodes[0].life.id()]));
+}
+
+#[test]
+fn draws_seldom_wait_for_a_spared_coordinator() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start_with(5, Default::default(), Config::default()).await;
+        let [slow, others @ ..]: [_; 5] = cluster.clients(ReadCommitted).await;
+        let delay = baton_simhost::Delay::exactly_micros(40_000);
+        others.iter().for_each(|it| slow.machine.link_to(it.machine).set_delay(delay));
+        spare_the_coordinator(&cluster);
+        let mut waited = 0;
+        for (expected, client) in (1..=1000).zip(others.iter().cycle()) {
+            let began = baton_host::now();
+            assert_eq!(draw(client, ORDERED, 1).await, Ok(vec![expected]));
+            waited += u32::from(began.elapsed() >= millis(40));
+        }
+        // Those that earn the loan do, and one for each range.
+        assert!(waited <= 20, "{waited} draws waited for it");
+        assert_eq!(draw(&slow, ORDERED, 1).await, Ok(vec![1001]));
+    });
+}
+
+#[test]
+fn members_that_disagree_on_the_steward_draw_each_value_once_up_to_the_limit() {
+    for seed in seeds(10) {
+        baton_simhost::run(seed, async {
+            let cluster = Cluster::start(4).await;
+            let clients: [_; 8] = cluster.clients(ReadCommitted).await;
+            let (sequence, lives) =
+                (Sequence { max: 300, ..ORDERED }, cluster.nodes[0].life.view());
+            let drain = async |client: &Client| {
+                let mut values = Vec::new();
+                loop {
+                    let life = cluster.nodes[below(4)].life.clone();
+                    let spared = Vec::from_iter(lives.lives().filter(|_| below(2) == 0));
+                    life.spare(&spared);
+                    match draw(client, sequence, 1).await {
+                        Ok(value) => values.extend(value),
+                        Err(Error::SequenceExhausted) => return values,
+                        Err(other) => panic!("{other}"),
+                    }
+                }
+            };
+            let drawn = join_all(clients.iter().map(drain)).await;
+            assert!(drawn.iter().all(|it| it.is_sorted()));
+            let mut values = drawn.concat();
+            values.sort_unstable();
+            assert_eq!(values, Vec::from_iter(1..=300));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_hears_late_of_the_stewards_eviction_draws_in_order() {
+    let tell = |bug: Option<&str>| {
+        let config =
+            baton_simhost::Config { planted: bug.map(Into::into), ..baton_simhost::Config::new(1) };
+        baton_simhost::run_with(config, async {
+            let cluster = Cluster::start_with(5, Default::default(), Config::default()).await;
+            let [coordinator, steward, late, ..]: [_; 5] = cluster.clients(ReadCommitted).await;
+            spare_the_coordinator(&cluster);
+            draw(&steward, ORDERED, 20).await.unwrap();
+            let slow = baton_simhost::Delay::exactly_micros(100_000);
+            for it in [&steward, &late] {
+                cluster.bed.storage.link_to(it.machine).set_delay(slow);
+            }
+            let (life, doomed) = (&cluster.nodes[0].life, cluster.nodes[1].life.id());
+            for other in [0, 3, 4].map(|it| cluster.nodes[it].machine) {
+                steward.hold_link_to(other);
+                other.link_to(steward.machine).hold();
+            }
+            life.wait_for_view(|view| view.fences(doomed)).await.unwrap();
+            let earlier = draw(&coordinator, ORDERED, 1).await.unwrap();
+            assert!(draw(&late, ORDERED, 1).await.unwrap() > earlier);
+        });
+    };
+    tell(None);
+    let bug = Some("sequence-fenced-steward-is-still-heard");
+    assert!(std::panic::catch_unwind(|| tell(bug)).is_err());
+}
+
 #[test]
 fn a_reader_that_times_out_while_a_loan_is_recalled_holds_nobody_up() {
     catches(&[], async |cluster| {

@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use baton_continuity::Shares;
 use baton_host::{Instant, now};
-use baton_model::LifeId;
 use baton_model::waits::Cause::{
     Admission, Block, Commit, Descent, Errand, Question as Asked, Sequence, Tick,
 };
+use baton_model::{Level, LifeId, View};
 use parking_lot::Mutex;
 
 use self::meter::Meter;
 pub(crate) use self::policy::{Advice, Crowd, Report};
-use self::policy::{PERIOD, Planner};
+use self::policy::{NEWCOMER, PERIOD, Planner};
 use super::peers::Message;
 use super::{Answer, Engine, Peers, Question};
 
@@ -59,12 +59,24 @@ pub(crate) struct Placement {
 struct Heard {
     advice: Advice,
     at: Instant,
+    /// The youngest member that it can have been made for.
+    youngest: LifeId,
     /// How many sessions have been sent off by it.
     moves: u32,
     will_lapse: bool,
     reminded: Instant,
     /// How many transactions had ended at a recent time, and how long they had been delayed.
     ended: (Instant, u64, Duration),
+}
+
+impl Heard {
+    /// A newcomer takes sessions before any plan has named it, above all if the planner has just died.
+    fn shares_in(&self, view: &View) -> Shares {
+        let mut shares = self.advice.shares.clone();
+        let newcomers = view.lives().filter(|&it| self.will_lapse && it > self.youngest);
+        shares.reduced.extend(newcomers.map(|it| (it, NEWCOMER)));
+        shares
+    }
 }
 
 impl Engine {
@@ -75,7 +87,7 @@ impl Engine {
         if has_sessions {
             peers.note_work(false);
         }
-        peers.placement.heard.lock().advice.shares.clone()
+        peers.placement.heard.lock().shares_in(&peers.life.view())
     }
 }
 
@@ -165,7 +177,7 @@ impl Peers {
         if host.is_some() && host != heard.advice.shares.hosts.first() {
             self.database.forget_homes(MOVING);
         }
-        (heard.at, heard.moves) = (now(), 0);
+        (heard.at, heard.moves, heard.youngest) = (now(), 0, self.life.view().last_life);
         self.follow(&mut heard, advice);
         if !std::mem::replace(&mut heard.will_lapse, true) {
             self.life.spawn(self.clone().let_advice_lapse());
@@ -189,6 +201,7 @@ impl Peers {
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
         self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);
         let Shares { hosts, reduced } = &advice.shares;
+        self.database.reduce_shares(reduced);
         self.placement.expects_detours.store(hosts.is_empty() && !reduced.is_empty(), Relaxed);
         heard.advice = advice;
     }
@@ -210,7 +223,11 @@ impl Peers {
     }
 
     async fn plan(self: Arc<Self>) {
-        let mut planner = Planner::new(now(), self.placement.heard.lock().advice.clone());
+        let mut planner = {
+            let heard = self.placement.heard.lock();
+            let shares = heard.shares_in(&self.life.view());
+            Planner::new(now(), Advice { shares, ..heard.advice.clone() })
+        };
         while self.placement.wanted.lock().take_if(|at| at.elapsed() > VIGIL).is_none() {
             let (next, view) = (now() + PERIOD, self.life.view());
             let is_for_all = view.lives().min() == Some(self.life.id());
@@ -227,10 +244,13 @@ impl Peers {
                 *self.placement.wanted.lock() = Some(now());
             }
             tracing::debug!(?reports, advice = ?all_advice.first(), "sessions are placed");
-            for (life, advice) in all_advice {
+            for (life, mut advice) in all_advice {
                 if life == self.life.id() {
                     self.hear_advice(advice);
+                    self.placement.heard.lock().youngest = view.last_life;
                 } else if is_for_all {
+                    // A node of release 0.9 would take their buckets, which this one would give back.
+                    advice.laggards.retain(|_| view.level >= Level::FOURTH);
                     self.send(life, &Message::Advice(advice));
                 }
             }

@@ -39,12 +39,15 @@ pub(crate) struct Affinity {
 impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
+        self.seek_home(env, is_between_transactions);
+        self.home.take_if(|(home, _)| env.service.life.is_spared(*home));
+    }
+
+    fn seek_home(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
         // Sessions that apply one stream write neighbouring rows at once, though they never wait for each other's.
-        if env.access.is_replica()
-            && let Some(oldest) = env.service.life.view().lives().next()
-        {
-            return self.settle_on(oldest);
+        if env.access.is_replica() {
+            return self.settle_on(env.service.life.steward());
         }
         if is_between_transactions && self.follow_tenant(env, was_stepwise) {
             return;

@@ -89,6 +89,7 @@ const AFTER_A_COLLAPSE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Gathering {
+    members: usize,
     host: Option<LifeId>,
     /// The proxies keep connections ready for it, and turn to it unasked when the host is lost. A host that is on
     /// trial or congested has none, or a load that gets one node evicted would go on to each in turn.
@@ -226,8 +227,14 @@ impl Gathering {
         now < self.no_trial_until
     }
 
-    /// Returns the host and its successor, or nobody.
-    pub fn step(&mut self, now: Instant, reports: &Reports, has_new_members: bool) -> Vec<LifeId> {
+    /// Returns the host and its successor, or nobody. The count of `members` includes those with no report here.
+    pub fn step(
+        &mut self,
+        now: Instant,
+        reports: &Reports,
+        members: usize,
+        has_new_members: bool,
+    ) -> Vec<LifeId> {
         if self.host.is_some() && report_of(reports, self.host).is_none() {
             self.host = self.successor.take().filter(|&it| report_of(reports, Some(it)).is_some());
             if self.host.is_none() {
@@ -237,6 +244,7 @@ impl Gathering {
         } else if has_new_members {
             self.note_new_members(now);
         }
+        self.members = members;
         self.note_territories(now, reports.iter().any(|it| it.1.is_divisible));
         let sessions = reports.iter().map(|it| it.1.sessions).sum::<u32>();
         let workers = reports.iter().map(|it| it.1.workers).max().unwrap_or(0);
@@ -376,7 +384,7 @@ impl Gathering {
 
     fn host_worth_a_trial(&self, now: Instant, reports: &Reports, all: Flow) -> Option<LifeId> {
         let host =
-            best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&reports.len()))?;
+            best_host(reports, None).filter(|_| (2..=MOST_MEMBERS).contains(&self.members))?;
         let Report { workers, flow: own, .. } = report_of(reports, Some(host))?;
         let (sharing, workers) = (all.from_afar / all.waits, workers as f32);
         // Leaves can take seconds to follow their territories.

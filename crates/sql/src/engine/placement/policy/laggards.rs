@@ -1,7 +1,7 @@
 //! Finds the *laggards*: nodes that are slow to answer, though they run no more than their share.
 //!
-//! Moving a laggard's sessions is not enough. As a master and as a home it stands in the path of everybody's
-//! transactions, so it is spared both (journal/laggards.md). The others' round trips to it
+//! Moving a laggard's sessions is not enough. As a home it stands in the path of everybody's transactions, so it is
+//! spared that and any other role that a member can be chosen for (journal/laggards.md). The others' round trips to it
 //! show it, even while it has no sessions. Its own don't, since it sends its probes only when it gets to run.
 
 use std::collections::BTreeMap;
@@ -23,9 +23,9 @@ const BUSY: f32 = 1.5;
 const PROOF: u32 = 10;
 /// A laggard makes the reports late too, so each counts for the periods that it took, up to this many.
 const MOST_PERIODS: u32 = 3;
-/// It is spared until it has been level for this long, since each change moves buckets and homes.
+/// It is spared until it has been level for this long, since each change moves sessions and homes.
 const RECOVERY: Duration = Duration::from_secs(8);
-/// At most one member in so many is spared, which bounds the locks that the others must master.
+/// At most one member in so many is spared, which bounds the work that the others must take on.
 const ONE_IN: usize = 3;
 
 /// What one member thinks of the others, with a bit for each one's slot.

@@ -5,7 +5,7 @@
 //! 2. [`meeting`]: otherwise only those that queue for rows go to one node. So those that share least are spread.
 //! 3. [`relief`]: of the rest, a node that is slow or new gets less than an even share.
 //!
-//! [`laggards`] get no sessions, and do nothing for the other nodes.
+//! Those three choose among the members that are not [`laggards`], and never see the others' reports.
 
 mod gathering;
 mod laggards;
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::gathering::Gathering;
 use self::laggards::Laggards;
 pub(super) use self::laggards::Verdicts;
+pub(super) use self::relief::NEWCOMER;
 use self::relief::Relief;
 
 /// How often the planner is given reports, while any node wants advice.
@@ -181,12 +182,14 @@ impl Planner {
             newcomers.filter(|_| all.waits >= LEAST_WAITING).for_each(|&it| self.relief.admit(it));
         }
         self.members = members;
-        let hosts = self.gathering.step(now, reports, has_changed);
+        let laggards = self.laggards.step(now, reports);
+        let reports =
+            &Vec::from_iter(reports.iter().copied().filter(|it| !laggards.contains(&it.0)));
+        let hosts = self.gathering.step(now, reports, self.members.len(), has_changed);
         let has_all_work = |it: &&(LifeId, Report)| {
             Some(&it.0) == hosts.first() && it.1.flow.transactions >= NEARLY_ALL * all.transactions
         };
         let alone = reports.iter().find(has_all_work).map(|it| it.0);
-        let laggards = self.laggards.step(now, reports);
         let reduced = self.relief.step(now, reports, alone.is_some(), &laggards);
         let shares = Shares { reduced, hosts };
         // Until then the others have blocks to replay and locks to hand over.

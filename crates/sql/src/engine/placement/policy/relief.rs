@@ -22,8 +22,9 @@ const WHEN_SLOW: f32 = 0.97;
 const WHEN_VERY_SLOW: f32 = 0.88;
 const WHEN_LEVEL: f32 = 1.01;
 const WHEN_UNTRIED: f32 = 1.05;
-/// A newcomer's weight, and the least that a slow node keeps.
-const LEAST: f32 = 0.1;
+/// A newcomer's percentage, which is also the least that a slow node keeps.
+pub const NEWCOMER: u8 = 10;
+const LEAST: f32 = NEWCOMER as f32 / 100.0;
 /// How long it then gets no sessions. Each time in a row that doubles.
 const SHORTEST_LEAVE: Duration = Duration::from_secs(8);
 const LONGEST_LEAVE: Duration = Duration::from_secs(64);
@@ -111,15 +112,13 @@ impl Relief {
         delays.sort_by(f32::total_cmp);
         let median = (delays.len() > 1).then(|| delays[(delays.len() - 1) / 2]);
         self.0.retain(|life, _| reports.iter().any(|it| it.0 == *life));
-        for (life, report) in reports {
+        // A newcomer that does not serve yet has shown nothing.
+        for (life, report) in reports.iter().filter(|it| it.1.workers > 0) {
             let weight = self.0.entry(*life).or_insert_with(|| Weight::new(1.0));
-            if laggards.contains(life) {
-                *weight = Weight { leave: Some((now + PERIOD, PERIOD)), ..Weight::new(LEAST) };
-            } else if report.workers > 0 {
-                // A newcomer that does not serve yet has shown nothing.
-                weight.adjust(now, delay(report.flow).zip(median));
-            }
+            weight.adjust(now, delay(report.flow).zip(median));
         }
+        let spared = || Weight { leave: Some((now + PERIOD, PERIOD)), ..Weight::new(LEAST) };
+        self.0.extend(laggards.iter().map(|&it| (it, spared())));
         let percent = |it: &Weight| if it.is_on_leave(now) { 0 } else { (it.share * 100.0) as u8 };
         self.0.iter().map(|(&life, it)| (life, percent(it))).filter(|it| it.1 < 100).collect()
     }
