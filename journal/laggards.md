@@ -1,46 +1,91 @@
-# Sparing a slow node
+# Slow nodes
 
 ## The problem
 
-On sixteen machines, one node whose host took five of its eight cores [made everybody's transactions twice as long](sixteen-machines.md#the-second-run). Taking its sessions did not help. It still mastered a sixteenth of the blocks, and was the home of a sixteenth of the hot leaves. The roofline is a cluster without that node.
+On sixteen machines, one node whose host took five of its eight cores [made everybody's transactions twice as long](sixteen-machines.md#the-second-run). And the brief's clients each have a transaction due every 150 ms, so one that sits on a slow node falls behind without bound. The roofline is a cluster in which every client sees the mean of the sound nodes.
 
-## Options
+Release 0.9.0 *spared* such a node its sessions, homes and buckets. On sixteen machines that happened 23 times in 14 minutes, and about 40 of 86 views had no fault behind them. Testers found [three](bugs/spared-node-inherits-all-sessions.md) [bugs](bugs/joiner-and-members-fight-over-buckets.md) [in it](bugs/one-stall-spares-a-sound-node.md). And clients still waited 22 s.
+
+## Who is slow
 
 | Option | What it gave, or why not |
 | --- | --- |
 | It leaves, as a sick node does | Not built. That closes its direct sessions and empties its cache, and on those machines the trouble went from node to node within a minute. |
-| It stays, with no buckets, homes or sessions | Chosen. A wrong verdict costs a handover, and no client notices. |
-| Judge by its transactions' times, as shares do | Not built. Once its sessions have gone, nothing shows whether it is still slow. |
-| Judge by its own round trips | It never found a node that ran 24 ms in every 60. That node sends its probes only while it runs, and their echoes are back before it stops. |
-| Judge by the others' round trips to it | Chosen. Over half of the members must agree. |
-| Store the verdict in the view | Not built. Every member gets the planner's advice within a period, so all deal the buckets alike, and the view's format stays. |
+| Judge by its own round trips | It never found a node that ran 24 ms in every 60. That node sends its probes only while it runs. |
+| Judge by a decaying mean of the others' round trips | As in 0.9.0. One stall of 0.17 s passed for a second of slowness. |
+| **Judge by the lesser of their last two** | Chosen, for the verdict that takes away every role. Over half of the members must agree. It misses a node whose echoes are only often late. |
+| **Judge by its transactions' times** | Chosen too, for its share of sessions, and now of homes. It finds those that the probes miss, but sees nothing once the sessions have gone. |
 
-## What each part gains
+The verdict once [came after 3 to 4 s](bugs/spared-node-still-slows-the-others.md). The four changes against that took the worst slowdown of the others from 2.48 times to 1.43, in 9 and 20 simulated seeds, and left the median at 1.2. They were not measured one by one.
 
-These are simulated: eight nodes with links of 1.75 ms each way, 400,000 accounts, and 160 clients that each send a pipelined payment every 150 ms. Two nodes send all their packets 30 ms late. Cells have the mean time of a payment on the other six, in milliseconds, for two seeds. It was 29 to 33 before.
+## Buckets
 
-| | The two have no clients, as behind a proxy | They keep their direct clients | Those clients |
+A build of `3ea2afb2` had switches that changed under one load of 40,000 a second, on sixteen machines. Cells have the median transaction in milliseconds, for each period of about 10 s.
+
+| | No node slowed | One node beside 48 spinning processes |
+| --- | --- | --- |
+| As released | 81, 66 | 89, 92 |
+| It keeps its buckets | | 102 |
+| That, and judged by the lesser of two | 75, 86 | 101 |
+| Nobody is spared | 75, 102 | 110 |
+
+So sparing the buckets may be worth 10 ms beside a starved node, but periods with the same setting differed by up to 27. **That shows no gain, and it is deleted.** A node with a long delay was not tried there.
+
+The simulator does show what that costs a smaller cluster with worse nodes. Two of eight send all their packets 30 ms late, and keep their direct clients. These are the mean milliseconds of the others' payments, which were about 29 before.
+
+| | 400,000 accounts and 160 clients, before 0.9.0 | 20,000 accounts and 80 clients, now |
+| --- | --- | --- |
+| Nothing is spared but their sessions | 157, 187 | 174, 125, 111 |
+| Their homes too | 132, 106 | **57, 57, 57** |
+| Their buckets in place of their homes | 83, 89 | |
+| Both | 47, 44 | About 35, from 1.2 times in the runs above |
+
+The first column's first row did not forward their clients' payments. To keep the buckets' sparing without its bugs, the view would have to hold the list, or the oldest member alone decide.
+
+## Who falls behind
+
+The same build logged the planner's reports at 60,000 a second, through faults. In the first 12 s, with no fault, the nodes' transactions took from 109 to 187 ms. The slowest were simply slower machines: one was cut to a third of its share, and still took twice the median. Shares shrank within a second or two, and a dead node's sessions were spread to within 1%. Yet when the median client was 0.5 s behind, the slowest 1% were 5.6 s behind, and the last 9 s.
+
+**The proxy moves the wrong sessions.** It wakes a node's sessions, and the first that are free take the moves. Those are the idle ones. A client that is behind is never idle, so it stays on the slow node for as long as that has any share. That is read from the code and shown in the simulator. The run on sixteen machines did not record where each client sat.
+
+| Option | Verdict |
+| --- | --- |
+| Take all sessions from any slow node, at once | Not built. Three or four of the sixteen were slow at a time, and the rest were at their limit. |
+| Have the clients that are behind move first | Not built. Those that stay would fall behind next. |
+| Move every session that is behind, wherever it is | Not built. Flat out, that is all of them, every second. |
+| **On a node with less than a whole share, a client that has hardly paused for a second leaves** | Chosen. Evening out then fills its place with one that has time to spare. |
+
+In the simulator, 60 clients on three nodes each have a read due at a fixed period, for 240 turns. One node is further from storage. Cells have how far the last client fell behind, in seconds, for three seeds with turns and one without.
+
+| Storage's distance, and the period, in ms | With turns | Without | Moves |
 | --- | --- | --- | --- |
-| Nothing is spared | 113 and 101 | 157 and 187 | 248 and 312 |
-| Only their homes | 66 and 53 | 132 and 106 | 277 and 202 |
-| Only their buckets | 69 and 59 | 83 and 89 | 134 and 129 |
-| **Both** | **32 and 32** | **47 and 44** | **115 and 109** |
+| 25 and 42, 35 | 1.2, 1.2, 1.3 | 2.8 | 134, and 20 without |
+| 30 and 45, 38 | 1.3, 1.3, 1.7 | 3.3 | 143, and 16 |
+| 30 and 48, 38 | 1.5, 1.5, 1.9 | 3.1 | 138, and 20 |
+| 30 and 52, 40 | 1.3, 1.6, 2.0 | 3.3 | 145, and 20 |
+| 25 and 48, 50 | 0.3, 0.4, 0.4 | 0.5 | 62, and 22 |
 
-In the last three rows, all of their direct clients' payments are forwarded. Those errands then fetched hot leaves from their homes, as if they had come for them. They now post to them. With 20,000 accounts and 80 clients, that took the others' mean from 42 and 58 ms to 36 and 47, where it was 28 before.
+Those loads leave even the sound nodes little slack. Turns only share a backlog out. If the mean of all nodes is over the period, everybody falls behind, and only a faster transaction helps. A node that is under 1.3 times the median keeps its whole share, and its clients get no turns.
 
-**It did far less in a harsher set-up:** 20,000 accounts, so that all leaves are hot, links that vary between 1.25 and 3.75 ms, and two nodes that ran 36 ms in every 90. Payments took 82 to 95 ms before. They then took 195, 197 and 173 with nothing spared, and 167, 197 and 153 with it. In the second seed nobody was spared, probably since the round trips were hardly twice the others'. What else waited for those nodes was not traced.
+**A restarted node** rose from a tenth of a share to a whole one in 5 s each time on sixteen machines. But in the simulator it could get all of its share at once, since it took sessions before any plan had named it. The node that tells the proxies now names any member that is younger than its advice.
 
-## A prompt verdict
+## Homes
 
-The verdict [came after 3 to 4 s](bugs/spared-node-still-slows-the-others.md), where it should take one. These are the others' times from 5 to 7 s after two nodes became slow, over their times before, in the test's set-up of 20,000 accounts and 80 clients.
+Our guess was that homes were dealt badly, since the busiest node asked 16,000 questions a second and the median one 2,200. **The log showed otherwise.** The other nodes had within a tenth of the same uses, and the busiest had only the hottest leaf, which alone was 1.4 to 1.9 even shares. No deal can divide that.
 
-| | Seeds | Median | Worst |
-| --- | --- | --- | --- |
-| Before | 9 | 1.19 | 2.48 |
-| The same, on a later commit (1bb3ecae) | 23 | 1.16 | 1.54 |
-| The planner goes on, and late reports count for more | 16 | 1.23 | 2.09 |
-| Also staggered sessions and smoothed rates | 20 | 1.21 | 1.43 |
+What the old deal did lack was any notice of a node's speed, and a place that took posts never moved. Both kinds now go by the planner's shares, in one routine. A node keeps up to 1.25 times its due, since the rates are sampled and each move costs a transfer. It also keeps a leaf that is over an even share by itself, or that leaf would make one node after another look slow. This has not been timed on separate machines.
 
-The third row also had the shorter stays that were tried for [another bug](bugs/stuck-worker-delays-a-writer-twice.md), and dropped. The four changes were not measured one by one. The outliers are rare, so these few seeds only suggest that they are gone. The median is as it was.
+## Errands
 
-Our first guess was that a spared node still held something that the others needed. It does only for about 2 s. With all links sound again and the two still spared, one run had 2 s at twice the usual time, in which lukewarm leaves lingered for one pipeline after another. That was not followed up.
+At 60,000 a second an errand took about 250 ms, which is 16 ms for each transaction. Most errands are look-ups of a hot account. Counted from the code, one makes these waits in turn:
+
+| Step | Round trips | At least |
+| --- | --- | --- |
+| To the home and back | 1 | 1 |
+| A tick there | 1 | 1 |
+| Asking up to 15 nodes about the row's open additions | 1, and the slowest of their commits that is under way | 1, and that commit |
+| The same for the account's newest index entries | 1 | 0, if asked along with the first |
+| Their ledger rows, side by side, from leaves that other nodes are filling | 1.5 and a flush, and again for each leaf that its parent doesn't name yet | 1, if each holder were asked for the row |
+| Asking about those rows' writers | Up to 1 | 0 |
+
+That is about seven round trips, a commit and a flush, against four and a commit. It also accounts for the questions: the hottest account has about 350 look-ups a second, and three rounds to 15 nodes make 16,000. With eight nodes on one crowded machine and 10 ms for a round trip, an errand waited 90 ms for blocks, 37 for questions and 17 for its tick. So it is the commit's and the blocks' chains that an errand waits for, each at its slowest of many. Neither shortcut of the last column was built.

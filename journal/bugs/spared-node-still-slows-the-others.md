@@ -13,6 +13,6 @@
 - It counted reports, and each round of those waited for the laggards, for up to 450 ms.
 - A slowed node's transactions end in bursts, so in single reports it seemed to be merely busy.
 
-**Fix:** Each session begins at another point of that cycle. The planner goes on while any node lags under load, counts a late report for up to three periods, and smooths each node's rate. [The figures](../laggards.md#a-prompt-verdict) are with the design.
+**Fix:** Each session begins at another point of that cycle. The planner goes on while any node lags under load, counts a late report for up to three periods, and smooths each node's rate. [The figures](../laggards.md#who-is-slow) are with the design.
 
 **Test:** `laggards::they_run_nothing_until_they_have_recovered`, which again holds every seed to its limit, and two tests of the policy.
