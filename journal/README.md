@@ -31,6 +31,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [Membership by gossiped consent](membership-by-gossiped-consent.md)
 - [Sick nodes](gray-failure.md)
 - [Slow nodes](laggards.md)
+- [The backlog after a kill with full caches](full-caches.md)
 - [Pacing by congestion](pace-by-congestion.md)
 - [An idle cluster rests](idle-cost.md)
 - [The lock protocol, and how it is rebuilt](lock-protocol.md)

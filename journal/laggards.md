@@ -65,6 +65,8 @@ In the simulator, 60 clients on three nodes each have a read due at a fixed peri
 | 30 and 52, 40 | 1.3, 1.6, 2.0 | 3.3 | 145, and 20 |
 | 25 and 48, 50 | 0.3, 0.4, 0.4 | 0.5 | 62, and 22 |
 
+A node's last session takes no turn. At first it did, and the emptied node then passed for a sound one, and never lost the rest of its share. The table is from before that.
+
 Those loads leave even the sound nodes little slack. Turns only share a backlog out. If the mean of all nodes is over the period, everybody falls behind, and only a faster transaction helps. A node that is under 1.3 times the median keeps its whole share, and its clients get no turns.
 
 **A restarted node** rose from a tenth of a share to a whole one in 5 s each time on sixteen machines. But in the simulator it could get all of its share at once, since it took sessions before any plan had named it. The node that tells the proxies now names any member that is younger than its advice.

@@ -409,7 +409,9 @@ impl Relay<'_> {
                 if place.node.take_surplus() {
                     return Some(None);
                 }
+                // The last one stays, since a node with no transactions would pass for a sound one.
                 let has_had_its_turn = place.node.is_reduced()
+                    && place.node.sessions() > 1
                     && self.session.time_pressed() >= TURN
                     && !planted!("pressed-session-stays-on-a-slow-node");
                 has_had_its_turn.then(|| self.shared.nodes.emptiest_sound())?.map(Some)
