@@ -20,7 +20,7 @@ This is one run of `3ea2afb2` at about a seventh of that size: 6 million account
 
 The remaster and the scan took 12 ms. The background replay began about 0.9 s after the kill, and ended at 1.7 s. Most of the backlog grew in just that time, and it drained afterwards, though the caches were hardly warmer.
 
-So the likely cause is **the background replay,** which runs as fast as it can, with 1,024 blocks under way against the clients' few dozen. At eleven times the rate, its blocks would take about the 6 s that were seen. That is a coincidence in time in one small run, and no proof.
+So the likely cause is **the background replay,** which runs as fast as it can, with 1,024 blocks under way against the clients' few dozen. At eleven times the rate, its blocks would take several seconds, as the large runs' dips did. That is a coincidence in time in one small run, and no proof.
 
 ## What to try
 
