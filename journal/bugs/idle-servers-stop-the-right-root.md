@@ -8,7 +8,7 @@
 
 **Cause:** A server saves its folder soon after it starts, and the older root records that. The right root's record of the folder is then behind, which is just how an older root looks. No block differs.
 
-**Fix:** Open, and not attempted. To count only batches of blocks against a root would undo [an earlier fix](older-root-outvotes-its-witness.md): recorded saves are all that a server with no writes knows of later commits. A server would have to count a save only if the root had confirmed a commit by then, which changes its start and what it stores.
+**Fix:** Open, and nothing was built. To count only batches of blocks against a root would undo [an earlier fix](older-root-outvotes-its-witness.md): recorded saves are all that a server with no writes knows of later commits. A server would have to count a save only if the root had confirmed a commit by then, but one that was down during some commits would then no longer witness them. So it must also store what it saw of the mirrors while it was idle, and excuse only a root that is ahead of that, unless it has freed a slice meanwhile.
 
 **Test:** `servers_that_ran_idle_beside_the_older_root_serve_the_latest_one` is expected to fail.
 

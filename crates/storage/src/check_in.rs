@@ -68,6 +68,8 @@ pub struct Dispute {
     pub with_its_root_since: Option<u64>,
     /// How far the root had recorded the folder.
     pub recorded: Progress,
+    /// Whether it has stored changes that the root's logs have lost, which a record may be too early to show.
+    pub has_lost_a_permit: bool,
     /// What it has seen of the mirrors, and of the servers that share its slices.
     pub seen: Witnesses,
     pub seen_of_others: Vec<Witness>,
@@ -88,6 +90,15 @@ impl FolderRecord {
     /// So it is until the folder's first report, and after the root has lost both files of records.
     pub fn has_only_a_claim(&self) -> bool {
         self.reached.is_none() && self.claimed != Incarnation::default()
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.reached.map(|it| it.progress).unwrap_or_default()
+    }
+
+    /// Whether it has gone back since the root had `recorded` so much.
+    pub fn is_short_of(&self, recorded: Progress) -> bool {
+        self.progress().furthest(recorded) != self.progress()
     }
 
     /// Keeps the later of each part.

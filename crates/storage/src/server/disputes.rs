@@ -2,7 +2,8 @@
 //!
 //! 1. A mirror that lacks what a server has seen notes that in its folder, and stops.
 //! 2. It goes on if the folder of another server is proved to have been put back with its own.
-//! 3. `--accept-older` lifts the stop. Until a server checks in again, what it has seen then stops nobody.
+//! 3. `--accept-older` lifts the stop, or a doubt that its witnesses have raised. Until a server checks in
+//!    again, what it has seen then stops nobody.
 //! 4. The mirrors then fence every member and skip some lives, as after any other override. So no
 //!    transaction ID is issued again, and the feed's slots are put in doubt.
 //!
@@ -86,15 +87,15 @@ impl Service {
         let (decree, folder) = (self.decree(), dispute.history.folder());
         let (map, place) = (decree.map.as_ref()?, self.record.lock().place.clone());
         let (id, seat) = (map.present().find(|&id| map.server(id).folder == folder)?, place.seat?);
-        let reached = self.check_ins.records().get(&id).and_then(|record| record.reached);
-        let recorded = reached.map(|it| it.progress).unwrap_or_default();
+        let record = self.check_ins.records().get(&id).copied().unwrap_or_default();
         // The folder of a copy of the database is in this map too. It has changed roots since the two parted.
         let has_kept_its_root =
-            dispute.with_its_root_since.is_some_and(|it| it <= recorded.control);
+            dispute.with_its_root_since.is_some_and(|it| it <= record.progress().control);
         let is_ours = place.database == Some(dispute.database)
             && (dispute.has_served_here || has_kept_its_root)
-            && reached.is_none_or(|it| dispute.history.contains(&it, dispute.progress));
-        let is_older = recorded.furthest(dispute.recorded) != recorded
+            && record.reached.is_none_or(|it| dispute.history.contains(&it, dispute.progress));
+        let is_older = record.is_short_of(dispute.recorded)
+            || dispute.has_lost_a_permit
             || dispute.seen[seat].is_some_and(|it| !self.holds_all_of(&it));
         // As after a stopped database's snapshot, what is lost has the start of a node.
         let were_others_put_back = dispute.last_life > self.check_ins.last_life

@@ -72,7 +72,7 @@ pub struct ServerConfig {
     pub dependencies: Dependencies,
     /// Makes a mirror's folder a database of its own, because both other folders are lost.
     pub sole_survivor: bool,
-    /// Goes on from a lone server's folder that has been found to be an older copy.
+    /// Goes on from a lone server's or a root's folder that has been found to be an older copy.
     pub accept_older: bool,
     pub secret: Secret,
     /// For a new database. An existing one keeps its own.

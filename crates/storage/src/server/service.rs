@@ -123,7 +123,7 @@ impl Service {
         check_options(config, &record, disputes.is_open)?;
         if config.accept_older && record.acceptor.decree.map.is_some() {
             disputes.accept(check_ins.last_life, check_ins.records())?;
-            record.lineage.is_doubted &= record.place.needs_others();
+            record.lineage.is_doubted = false;
         }
         record.history.begin(Run { id: health.run, began_at: health.progress() });
 
@@ -374,7 +374,11 @@ fn check_options(
     let (is_mirror, folder) = (record.place.needs_others(), config.dir.clone());
     let copies = |map: &Option<Arc<Map>>| map.as_ref().map(|map| map.copies);
     let (has, wanted) = (copies(&record.acceptor.decree.map), copies(&config.first_map));
-    let is_older = is_disputed || record.lineage.is_doubted && !is_mirror;
+    // A block server's witnesses can have a majority doubted, which then has nobody to copy from.
+    let own_seat = record.place.own_seat();
+    let is_given_up = |epoch: &Epoch| own_seat == Some(&epoch.vacancy);
+    let may_go_on = !is_mirror || has.is_some() && !record.lineage.epochs.iter().any(is_given_up);
+    let is_older = is_disputed || record.lineage.is_doubted && may_go_on;
     if record.place.database.is_none() && !config.create && !config.is_mirrored() {
         Err(ServerError::NoDatabase(folder))
     } else if has.is_some() && config.sole_survivor {

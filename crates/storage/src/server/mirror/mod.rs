@@ -63,7 +63,7 @@ pub struct Place {
 
 impl Place {
     /// None until its first claim has been answered.
-    fn own_seat(&self) -> Option<&Seat> {
+    pub fn own_seat(&self) -> Option<&Seat> {
         self.seat.and_then(|seat| self.seats.get(seat))
     }
 

@@ -137,7 +137,8 @@ async fn attempt(
             return Ok(None);
         }
     }
-    candidate.liaison.resume_from(found.basis.clone(), found.recorded());
+    let last_batch = folder.health.progress().blocks;
+    candidate.liaison.resume_from(found.basis.clone(), found.recorded(), last_batch);
     candidate.liaison.link.known().folder = Some(folder.history.folder());
     let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
     loop {

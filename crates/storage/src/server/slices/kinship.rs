@@ -17,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use super::NotAdmitted;
 use super::folder::Folder;
 use super::liaison::{Liaison, Root};
+use super::permits::Permit;
 use super::record::Record;
 use crate::MirrorState;
 use crate::check_in::Dispute;
@@ -48,6 +49,7 @@ pub async fn check(
     folder: &Folder,
     address: &str,
 ) -> Result<bool, ServerError> {
+    let recorded = folder.record.lock().recorded();
     let Record { basis, served_at, root_addresses, .. } = folder.record.lock().clone();
     let judge = async {
         loop {
@@ -60,11 +62,19 @@ pub async fn check(
             let is_from_there = has_served(&root_addresses, &poll.addresses)
                 && served_at.as_deref().unwrap_or(address) == listed_at;
             if poll.voting >= quorum {
-                if is_from_there && folder.reaches(&root.record_of(id).await?) {
-                    return Ok(true);
+                let record = root.record_of(id).await?;
+                if !is_from_there || !folder.reaches(&record) {
+                    rare!("slices-folder-is-of-another-history");
+                    return Err(NotAdmitted::OtherHistory.into());
                 }
-                rare!("slices-folder-is-of-another-history");
-                return Err(NotAdmitted::OtherHistory.into());
+                // The witnesses could have two mirrors doubted, which would wait for each other and not stop.
+                let permit = Permit { frontier: basis.frontier.clone(), seen: basis.witnesses };
+                let is_unrecorded = folder.health.progress().blocks > record.progress().blocks;
+                let is_older = link.mirrors() > 1
+                    && !planted!("slices-trust-an-older-root")
+                    && (record.is_short_of(recorded)
+                        || is_unrecorded && root.liaison.finds_lost(&permit).await);
+                return if is_older { Err(NotAdmitted::OlderRoot.into()) } else { Ok(true) };
             } else if is_from_there && poll.voting + poll.unproven >= quorum {
                 // These mirrors show no record until they vote, and for that they may need the witnesses.
                 return Ok(true);
@@ -104,6 +114,7 @@ pub async fn or_dispute<T>(
         has_served_here: has_served(&record.root_addresses, &mirrors),
         with_its_root_since: record.with_its_root_since,
         recorded: liaison.ever_recorded().furthest(record.recorded()),
+        has_lost_a_permit: liaison.has_lost_a_permit(),
         seen,
         seen_of_others: record.cursors.values().filter_map(|it| it.through).collect(),
         last_life: liaison.last_life().max(record.last_life),

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::NotAdmitted;
+use super::permits::Permit;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord};
 use crate::client::{Fan, Link};
-use crate::history::{Progress, Witness};
+use crate::history::{Progress, Witness, Witnesses};
 use crate::map::{Amendment, Map, ServerId};
 use crate::protocol::{Answer, Purpose, Request};
 use crate::seats::Incarnation;
@@ -52,10 +53,29 @@ struct State {
     ever_recorded: Progress,
     /// The mirrors' runs as they were before the root was last found to have all of that.
     trusted: Fingerprint,
+    /// What has been seen of the mirrors in runs that were trusted.
+    seen: Witnesses,
+    /// The last batch of the folder's earlier runs.
+    found_batch: u64,
+    has_lost_a_permit: bool,
     /// The later batches, each with its blocks in order.
     unrecorded: VecDeque<(u64, Vec<BlockId>)>,
     /// That of the last batch.
     basis: Basis,
+}
+
+impl State {
+    fn see(&mut self, witnesses: Witnesses) {
+        for (seen, witness) in self.seen.iter_mut().zip(witnesses) {
+            *seen = witness.filter(|it| self.trusted.has(it.run)).or(*seen);
+        }
+    }
+
+    /// None if the root's record covers all that has been stored under a permit, or still may be.
+    fn permit_beyond(&self, recorded: Progress) -> Option<Permit> {
+        (self.answered > 0 || self.found_batch > recorded.blocks)
+            .then(|| Permit { frontier: self.grant.frontier.clone(), seen: self.seen })
+    }
 }
 
 /// What the last check-in found.
@@ -84,7 +104,7 @@ impl Liaison {
     }
 
     /// Has new connections show the root what the folder saw of it, so that an older root is found out.
-    pub fn resume_from(&self, basis: Basis, recorded: Progress) {
+    pub fn resume_from(&self, basis: Basis, recorded: Progress, last_batch: u64) {
         if planted!("slices-trust-an-older-root") {
             return;
         }
@@ -92,14 +112,15 @@ impl Liaison {
             mirror.witness = seen;
         }
         let state = &mut *self.state.lock();
-        state.ever_recorded = recorded;
+        (state.ever_recorded, state.found_batch) = (recorded, last_batch);
+        (state.seen, state.grant.frontier) = (basis.witnesses, basis.frontier.clone());
         (state.frontier, state.basis) = (basis.frontier.clone(), basis);
     }
 
     /// For a folder that begins anew, of which the root has no record.
     pub fn forget_records(&self) {
         let state = &mut *self.state.lock();
-        (state.ever_recorded, state.basis.recorded) = Default::default();
+        (state.ever_recorded, state.basis.recorded, state.found_batch) = Default::default();
     }
 
     pub fn basis(&self) -> Basis {
@@ -121,6 +142,17 @@ impl Liaison {
 
     pub fn ever_recorded(&self) -> Progress {
         self.state.lock().ever_recorded
+    }
+
+    /// For three mirrors, of which a majority has been reached.
+    pub async fn finds_lost(&self, permit: &Permit) -> bool {
+        let is_lost = permit.is_lost(&self.link, || self.root_addresses()).await;
+        self.state.lock().has_lost_a_permit |= is_lost;
+        is_lost
+    }
+
+    pub fn has_lost_a_permit(&self) -> bool {
+        self.state.lock().has_lost_a_permit
     }
 
     /// As the last check-in found it, if any has been answered.
@@ -196,7 +228,9 @@ impl Liaison {
         let CheckedIn { view, level, last_life, members, mut serves, .. } = newest.clone();
         serves.retain(|life| answers.iter().all(|answer| answer.serves.contains(life)));
 
+        let witnesses = self.link.witnesses();
         let state = &mut *self.state.lock();
+        state.see(witnesses);
         state.grant = Grant { view, level, last_life, members, serves, frontier: sent.frontier };
         state.newest_view = state.newest_view.max(view);
         if state.frontier.logs.extract_if(.., |(life, _)| state.grant.fences(*life)).count() > 0 {
@@ -223,8 +257,9 @@ impl Authority for Liaison {
         let witnesses = self.link.witnesses();
         let state = &mut *self.state.lock();
         state.unrecorded.push_back((number, pages.iter().map(|page| page.id).collect()));
-        state.basis =
-            Basis { witnesses, frontier: state.grant.frontier.clone(), recorded: state.recorded };
+        state.see(witnesses);
+        let (witnesses, frontier) = (state.seen, state.grant.frontier.clone());
+        state.basis = Basis { witnesses, frontier, recorded: state.recorded };
         Some(state.basis.clone())
     }
 }
@@ -306,24 +341,29 @@ impl Root {
         }
     }
 
-    /// Returns the runs of the mirrors that it has met. If one is new, it first asks for the record of
-    /// this folder, and fails if that has gone back. Witnesses don't show that, because mirrors that have
-    /// all restarted take each other's word for the past.
+    /// Returns the runs of the mirrors that it has met. If one is new, it first fails if the root has gone
+    /// back. Witnesses don't show that, because mirrors that have all restarted take each other's word for
+    /// the past.
     async fn trust_mirrors(&self, server: ServerId) -> Result<Fingerprint, ServerError> {
-        let (state, met) = (&self.liaison.state, self.liaison.link.fingerprint());
+        let Liaison { link, state, .. } = &*self.liaison;
+        let met = link.fingerprint();
         if state.lock().trusted != met && !planted!("slices-trust-an-older-root") {
             let record = self.record_of(server).await?;
             // A lone root takes nobody's word, so the witnesses judge it if its records were damaged.
-            let is_excused = record.has_only_a_claim() && self.liaison.link.mirrors() == 1;
-            let recorded = record.reached.map(|reached| reached.progress).unwrap_or_default();
-            let mut state = state.lock();
-            if recorded.furthest(state.ever_recorded) != recorded && !is_excused {
+            let is_alone = link.mirrors() == 1;
+            let is_excused = record.has_only_a_claim() && is_alone;
+            if record.is_short_of(self.liaison.ever_recorded()) && !is_excused {
                 // It must not stay, or what it has seen of these mirrors would cast doubt on the right ones.
                 return Err(NotAdmitted::OlderRoot.into());
             }
-            state.trusted = met;
-            drop(state);
-            self.liaison.link.known().trusted = met;
+            let permit = state.lock().permit_beyond(record.progress());
+            if let Some(permit) = permit.filter(|_| !is_alone)
+                && self.liaison.finds_lost(&permit).await
+            {
+                return Err(NotAdmitted::OlderRoot.into());
+            }
+            state.lock().trusted = met;
+            link.known().trusted = met;
         }
         Ok(met)
     }

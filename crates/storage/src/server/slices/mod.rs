@@ -19,7 +19,7 @@
 //! 6. **A newcomer votes only once the root has recorded that pass**, and only then does the leaver free
 //!    the slice.
 //! 7. **Trust.** It lets a restarted mirror count it only after it has found that the root is not older
-//!    than before. So a root that was rolled back admits no node.
+//!    than before, and has the logs that its last permit rested on. So a root that was rolled back admits no node.
 
 mod admission;
 mod completeness;
@@ -32,6 +32,7 @@ mod kinship;
 mod liaison;
 mod moves;
 mod pace;
+mod permits;
 mod record;
 mod service;
 mod store;

@@ -39,7 +39,7 @@ pub fn restart_root(stage: &mut Stage, accept_older: bool) {
     }
 }
 
-async fn assert_admits(stage: &Stage) -> Machine {
+pub async fn assert_admits(stage: &Stage) -> Machine {
     within(10_000, member(&stage.roots[0])).await.expect("a node is admitted").0
 }
 
@@ -163,7 +163,7 @@ fn servers_that_were_only_away_do_not_excuse_an_older_root() {
     }
 }
 
-async fn rebuild_two_mirrors(stage: &Stage) {
+pub async fn rebuild_two_mirrors(stage: &Stage) {
     for root in &stage.roots[1..] {
         root.restart_on(DiskImage::default());
         pause(10_000).await;
@@ -205,6 +205,53 @@ fn mirrors_that_are_rebuilt_keep_to_the_acceptance() {
         pause(1000).await;
         assert!(stage.roots.iter().all(|root| root.stopped_by().is_none()), "a mirror has stopped");
         assert_admits(&stage).await.kill();
+    });
+}
+
+/// Each restart raises the mirrors' incarnations, so the older ones excuse none of what the witness saw.
+async fn lose_many_runs(leave: fn(Machine)) -> Stage {
+    let stage = Stage::mirrored(3, 3).await;
+    stage.write(1..2).await;
+    pause(6000).await;
+    stage.holders[..2].iter().for_each(Holder::stop);
+    let older = images(&stage);
+    for _ in 0..3 {
+        stage.roots.iter().for_each(Rig::restart);
+        pause(2000).await;
+    }
+    stage.holders[2].restart();
+    stage.session.append(Lsn(0), "a commit".into()).await.unwrap();
+    for id in blocks() {
+        within(100, stage.session.write_blocks(vec![page(id, 2)])).await;
+    }
+    pause(6000).await;
+    leave(stage.holders[2].machine);
+    restart_root_on(&stage, older);
+    pause(2000).await;
+    stage
+}
+
+#[test]
+fn a_witness_of_many_lost_runs_stops_all_three_mirrors() {
+    tell(&[], async || {
+        let stage = lose_many_runs(Machine::kill).await;
+        stage.holders[2].restart();
+        until_the_root_stops(&stage).await;
+    });
+}
+
+#[test]
+fn mirrors_that_a_running_witness_has_had_doubted_go_on_at_the_operators_word() {
+    tell(&[], async || {
+        let mut stage = lose_many_runs(Machine::pause).await;
+        stage.holders[2].machine.resume();
+        pause(5000).await;
+        stage.holders[2].stop();
+        restart_root(&mut stage, true);
+        pause(1000).await;
+        stage.roots.iter().filter(|it| it.stopped_by().is_some()).for_each(Rig::restart);
+        stage.holders[..2].iter().for_each(Holder::restart);
+        assert_admits(&stage).await;
     });
 }
 

@@ -7,6 +7,7 @@ mod fences;
 mod folders;
 mod lone_reads;
 mod moves;
+mod permits;
 mod places;
 mod rollbacks;
 mod root;

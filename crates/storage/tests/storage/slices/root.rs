@@ -62,7 +62,7 @@ fn one_folder_of_the_root_does_not_go_on_alone() {
 }
 
 /// Cuts all power, and starts the first two mirrors. They must not go on while the block servers are down.
-async fn start_two_mirrors(
+pub async fn start_two_mirrors(
     stage: Stage,
     first_disk: Option<DiskImage>,
 ) -> (Storage, Vec<Rig>, Vec<Holder>) {
