@@ -1,9 +1,10 @@
 //! Writes a node's audit log, as one JSON object a line.
 //!
 //! A thread of its own writes. If it falls behind, the sessions that add entries wait, unless the disk has
-//! stalled. Entries that then find no room, or that can't be written, are counted, and the next line that is
-//! written says how many were lost.
+//! stalled. Each has added its entry by then, so no fixed room is enough for a disk that works. Entries that
+//! find no room, or that can't be written, are counted, and a later line says how many were lost.
 
+use std::collections::VecDeque;
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -12,15 +13,20 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use baton_model::heap;
 use baton_node::{AuditEntry, AuditLog, AuditSink};
 use serde_json::{Value, json};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 
-/// How much may wait for the disk.
+/// How much may wait for a disk that has stalled.
 const MOST_BYTES: usize = 64 << 20;
+/// Even the most sessions' entries of this length are little more.
+const SHORT_BYTES: usize = 4 << 10;
 /// From so much on, sessions wait.
 const BEHIND_BYTES: usize = 2 << 20;
+/// About the most in one write, so that a long one means a stall.
+const PIECE_BYTES: usize = 1 << 20;
 /// They wait for no write that has taken longer.
 const STALL: Duration = Duration::from_secs(2);
 /// Between two writes, so that a busy node makes few of them.
@@ -40,9 +46,17 @@ struct Queue {
 
 #[derive(Default)]
 struct State {
-    lines: Vec<u8>,
+    /// Each has whole lines.
+    pieces: VecDeque<Vec<u8>>,
+    bytes: usize,
     lost: usize,
     writing_since: Option<Instant>,
+}
+
+impl State {
+    fn has_stalled(&self) -> bool {
+        self.writing_since.is_some_and(|it| it.elapsed() >= STALL)
+    }
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -70,14 +84,13 @@ impl AuditSink for Queue {
 
     fn is_behind(&self) -> bool {
         let state = self.lock();
-        state.lines.len() > BEHIND_BYTES
-            && state.writing_since.is_none_or(|it| it.elapsed() < STALL)
+        state.bytes > BEHIND_BYTES && !state.has_stalled()
     }
 }
 
 impl Drop for AuditFile {
     fn drop(&mut self) {
-        let is_busy = |state: &mut State| state.writing_since.is_some() || !state.lines.is_empty();
+        let is_busy = |state: &mut State| state.writing_since.is_some() || state.bytes > 0;
         drop(self.0.changed.wait_timeout_while(self.0.lock(), PATIENCE, is_busy));
     }
 }
@@ -97,22 +110,29 @@ impl Queue {
 
     fn add(&self, line: &[u8]) {
         let mut state = self.lock();
-        if state.lines.len() > MOST_BYTES {
+        // A node that is short of memory gives up long entries first.
+        let is_too_long = || line.len() > SHORT_BYTES && !heap::has_room(PIECE_BYTES);
+        if state.bytes > MOST_BYTES && (state.has_stalled() || is_too_long()) {
             state.lost += 1;
             return;
-        } else if state.lines.is_empty() {
+        } else if state.bytes == 0 {
             self.changed.notify_all();
         }
-        state.lines.extend(line);
+        state.bytes += line.len();
+        match state.pieces.back_mut().filter(|it| it.len() + line.len() <= PIECE_BYTES) {
+            Some(piece) => piece.extend(line),
+            None => state.pieces.push_back(line.to_vec()),
+        }
     }
 
     fn drain(&self, path: &Path, mut file: File) {
         let mut has_failed = false;
         loop {
-            let waited =
-                self.changed.wait_while(self.lock(), |it| it.lines.is_empty() && it.lost == 0);
+            let waited = self.changed.wait_while(self.lock(), |it| it.bytes == 0 && it.lost == 0);
             let mut state = waited.expect("nothing panics under it");
-            let State { mut lines, lost, .. } = std::mem::take(&mut *state);
+            let mut lines = state.pieces.pop_front().unwrap_or_default();
+            let lost = std::mem::take(&mut state.lost);
+            state.bytes -= lines.len();
             state.writing_since = Some(Instant::now());
             drop(state);
             let count = lines.iter().filter(|byte| **byte == b'\n').count();
@@ -129,9 +149,12 @@ impl Queue {
             let mut state = self.lock();
             state.lost += if has_failed { lost + count } else { 0 };
             state.writing_since = None;
+            let may_pause = state.pieces.len() <= 1;
             drop(state);
             self.changed.notify_all();
-            std::thread::sleep(PAUSE);
+            if may_pause {
+                std::thread::sleep(PAUSE);
+            }
         }
     }
 }
@@ -168,6 +191,17 @@ mod tests {
         assert!(queue.is_behind());
         queue.lock().writing_since = Some(Instant::now() - STALL);
         assert!(!queue.is_behind());
+    }
+
+    #[test]
+    fn only_a_disk_that_has_stalled_loses_what_many_sessions_add_at_once() {
+        let (queue, line) = (Queue::default(), vec![b' '; 100_000]);
+        (0..1000).for_each(|_| queue.add(&line));
+        assert_eq!(queue.lock().lost, 0);
+        assert!(queue.lock().pieces.iter().all(|piece| piece.len() <= PIECE_BYTES));
+        queue.lock().writing_since = Some(Instant::now() - STALL);
+        queue.add(b"\n");
+        assert_eq!(queue.lock().lost, 1);
     }
 
     #[test]

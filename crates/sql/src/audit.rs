@@ -26,6 +26,8 @@ use crate::environment::Environment;
 use crate::runner::{Plan, Prepared, digest};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
+/// Further relations of one entry are given by their OIDs. To leave them out would let a statement hide one.
+const MOST_NAME_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 pub struct AuditLog(pub Arc<dyn AuditSink>);
@@ -259,7 +261,7 @@ impl Environment {
         self.audit(AuditEntry {
             event,
             statement: Some(&text),
-            relations: plan.and_then(|it| self.names_in(it)),
+            relations: plan.and_then(|it| self.relations_in(it)),
             forwarded: is_forwarded.then_some(true),
             ..AuditEntry::default()
         });
@@ -269,6 +271,17 @@ impl Environment {
         let (directory, relations) = (self.access.directory(), plan.prepared.relations());
         let name = |it: &Relation| format!("{}.{}", directory.schema_name(it.schema), it.name);
         (!relations.is_empty()).then(|| relations.iter().map(name).collect())
+    }
+
+    fn relations_in(&self, plan: &Plan) -> Option<Vec<String>> {
+        let (mut names, mut bytes) = (self.names_in(plan)?, 0);
+        for (name, relation) in names.iter_mut().zip(plan.prepared.relations()) {
+            bytes += name.len();
+            if bytes > MOST_NAME_BYTES {
+                *name = relation.oid.to_string();
+            }
+        }
+        Some(names)
     }
 
     /// Call this before any query runs. The text of a `DO` is a constant, and so would show nothing.
@@ -297,7 +310,7 @@ impl Environment {
     #[cold]
     fn enter_nested(&self, plan: &Plan) {
         let writes = plan.prepared.may_write();
-        if let Some(names) = self.names_in(plan)
+        if let Some(names) = self.relations_in(plan)
             && (writes || self.audited_within() == Audited::Everything)
         {
             let event = if writes { "nested write" } else { "nested read" };

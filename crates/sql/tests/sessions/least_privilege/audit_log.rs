@@ -60,6 +60,24 @@ fn no_denial_makes_a_long_entry() {
 }
 
 #[test]
+fn an_entrys_list_of_many_tables_is_short_and_hides_none() {
+    audited("all", async |entries, session| {
+        let names = Vec::from_iter((0..400).map(|n| format!("{}{n}", "t".repeat(60))));
+        for name in &names {
+            session.run(&format!("CREATE TEMPORARY TABLE {name} ()")).await;
+            entries.take();
+        }
+        let card = session.ask("SELECT 'card'::regclass::oid").await;
+        let card = format!("\"{}\"", card.trim_end_matches(", SELECT 1"));
+        let sql = format!("TABLE {} UNION ALL SELECT FROM card", names.join(" UNION ALL TABLE "));
+        let found = entries.of(session, &sql).await;
+        let (_, found) = found.split_once("relations: ").unwrap();
+        assert!(found.len() < 12 << 10, "{} bytes", found.len());
+        assert!(found.contains(&card) || found.contains("public.card"), "{found}");
+    });
+}
+
+#[test]
 fn a_session_that_outruns_the_log_waits_for_it() {
     let repeated = |body| format!("DO $$BEGIN FOR i IN 1..300 LOOP {body} END LOOP; END$$");
     let caught = "BEGIN PERFORM FROM closed; EXCEPTION WHEN OTHERS THEN END;";
