@@ -1,5 +1,6 @@
 //! Jobs that visit every row leave their worker to others now and then.
 
+mod bulk;
 mod crowds;
 
 use std::time::{Duration, Instant};

@@ -4,7 +4,7 @@
 //! processor's cache and a turn of the worker. When memory is used up, its batches are merged into
 //! one run on disk. In the end the batches, or else the runs, are merged as they are read.
 
-use baton_values::meter::spend_bytes;
+use baton_values::meter::{self, metered, spend_bytes};
 use baton_values::{LikeRecords, Result, SortOrder, Value, decode_row, encode_key, encode_row};
 
 use crate::merge::{Merge, Prefix, Run};
@@ -99,11 +99,15 @@ impl<'k> Sorter<'k> {
         self.len += 1;
         let Batch { bytes, bounds } = &mut self.open;
         let start = bytes.len();
-        for (at, value) in key.iter().enumerate() {
-            encode_key(value, self.orders.get(at).copied().unwrap_or_default(), bytes);
-        }
-        let middle = bytes.len();
-        encode_row(row, bytes);
+        let encoded = meter::run(|| {
+            for (at, value) in key.iter().enumerate() {
+                encode_key(value, self.orders.get(at).copied().unwrap_or_default(), bytes);
+            }
+            let middle = bytes.len();
+            encode_row(row, bytes);
+            middle
+        });
+        let Ok(middle) = encoded else { return Wait::ended(encoded.map(drop)) };
         bounds.push([start, middle, bytes.len()].map(|at| at as u32));
         if !self.memory.fits(pool, 2 + bytes.len() - start) || self.batches.len() == WIDEST_MERGE {
             return Wait::new(self.spill(owner));
@@ -296,7 +300,7 @@ impl Sorted {
     pub fn row(&mut self) -> Result<&mut [Value]> {
         let (record, page) = self.merge.record();
         spend_bytes(record.end - record.start);
-        decode_row(&page[record.row()], |_| true, &mut self.row)?;
+        metered(|| decode_row(&page[record.row()], |_| true, &mut self.row))?;
         Ok(&mut self.row)
     }
 }

@@ -1,6 +1,6 @@
 //! A list of rows that may be longer than memory.
 
-use baton_values::{Result, Value, decode_row, encode_row};
+use baton_values::{Result, Value, decode_row, encode_row, meter};
 
 use crate::page::{Bytes, Page, PageWriter, Record, check_size};
 use crate::wait::finish;
@@ -115,10 +115,11 @@ impl Spool {
 impl Tail {
     fn push<'o>(&mut self, owner: &'o dyn Owner, row: &[Value]) -> Wait<'o> {
         let pool = owner.memory();
-        if let refusal @ Err(_) = check_size(pool, row.iter()) {
+        let encode = |()| meter::run(|| encode_row(row, &mut self.encoded));
+        if let refusal @ Err(_) = check_size(pool, row.iter()).and_then(encode) {
+            self.encoded.clear();
             return Wait::ended(refusal);
         }
-        encode_row(row, &mut self.encoded);
         self.starts.push(self.open.len() as u32);
         Record::write(&[], &self.encoded, &mut self.open);
         self.encoded.clear();
@@ -163,6 +164,6 @@ impl Tail {
 
 fn decode(page: &[u8], start: u32, row: &mut [Value]) -> Result<()> {
     let encoded = &page[Record::at(page, start as usize).row()];
-    baton_values::meter::spend_bytes(encoded.len());
-    decode_row(encoded, |_| true, row).map(drop)
+    meter::spend_bytes(encoded.len());
+    meter::metered(|| decode_row(encoded, |_| true, row).map(drop))
 }

@@ -54,8 +54,8 @@ pub use functions::transcendental::is_transcendental;
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
 pub use limits::{
-    MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_kept, check_room, check_row, check_size,
-    row_size,
+    MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_digits, check_kept, check_key, check_room,
+    check_row, check_size, check_stored_row, row_size,
 };
 pub use number::parse_number_literal;
 pub use numeric::Numeric;

@@ -2,7 +2,8 @@
 
 use baton_model::heap;
 
-use crate::{Result, SqlError, Value, sql_error};
+use crate::meter::{metered, spend_bytes};
+use crate::{Jsonb, Result, SqlError, Value, sql_error};
 
 /// The most bytes in a string or `bytea` that a function makes.
 pub const MAX_VALUE_SIZE: usize = 64 << 20;
@@ -14,6 +15,12 @@ pub const MAX_DEPTH: usize = 200;
 
 /// The most bytes in a row that is stored or sent.
 const MAX_ROW_SIZE: usize = 1 << 30;
+/// The most bytes in the values that one key is made of. Only padding makes a key of them short enough.
+const MAX_KEY_INPUT: usize = 80 << 20;
+/// The steps of changing the base of 23 of the longest numbers. That is far below a second.
+const MAX_DIGIT_STEPS: usize = 1 << 26;
+/// No numbers that fit in so many bytes take as long.
+const FEW_DIGIT_BYTES: usize = 1 << 20;
 
 /// Fails if work that needs about `bytes` is large, and the node's memory is running out.
 #[inline]
@@ -54,6 +61,55 @@ pub fn row_size(row: &[Value]) -> Result<usize> {
         ));
     }
     Ok(bytes)
+}
+
+/// [`check_row`] for one that goes into a table.
+#[inline]
+pub fn check_stored_row(row: &[Value]) -> Result<()> {
+    if check_row(row)? < FEW_DIGIT_BYTES { Ok(()) } else { check_digits(row) }
+}
+
+/// Checks values that are to be stored together. A long number's base is changed whenever it is written or
+/// read, which takes quadratic time, and nothing may refuse to read what has been stored.
+pub fn check_digits<'v>(values: impl IntoIterator<Item = &'v Value>) -> Result<()> {
+    fn of_json(json: &Jsonb) -> usize {
+        match json {
+            Jsonb::Number(number) => number.conversion_steps(),
+            _ => json.children().map(of_json).sum(),
+        }
+    }
+    fn steps(value: &Value) -> usize {
+        match value {
+            Value::Numeric(number) => number.conversion_steps(),
+            Value::Jsonb(json) => of_json(json),
+            Value::Array(array) => array.items.iter().map(steps).sum(),
+            Value::Record(record) => record.fields.iter().map(steps).sum(),
+            _ => 0,
+        }
+    }
+    if values.into_iter().map(steps).sum::<usize>() <= MAX_DIGIT_STEPS {
+        return Ok(());
+    }
+    Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "too many numbers with thousands of digits")
+        .with_detail("A row, a key or a table's definition may have about 20 of the longest."))
+}
+
+/// Checks values before an index's key is made of them, which the meter can't stop.
+#[inline]
+pub fn check_key<'v>(values: impl IntoIterator<Item = &'v Value> + Clone) -> Result<()> {
+    #[cold]
+    fn check_bulky<'v>(values: impl IntoIterator<Item = &'v Value> + Clone) -> Result<()> {
+        let bytes = values.clone().into_iter().map(Value::memory_size).sum::<usize>();
+        if bytes > MAX_KEY_INPUT {
+            let message = format!("the values of a key may have at most {MAX_KEY_INPUT} bytes");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        } else if bytes >= FEW_DIGIT_BYTES {
+            check_digits(values)?;
+        }
+        // One row may have any number of keys.
+        metered(|| check_room(4 * bytes).map(|()| spend_bytes(bytes)))
+    }
+    if values.clone().into_iter().any(Value::is_bulky) { check_bulky(values) } else { Ok(()) }
 }
 
 /// Fails if a string or `bytea` would be too long.

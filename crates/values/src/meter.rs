@@ -110,6 +110,12 @@ pub fn metered<T, E: From<SqlError>>(compute: impl FnOnce() -> Result<T, E>) -> 
     })
 }
 
+/// [`metered`], for code that can't fail by itself.
+#[inline(always)]
+pub fn run<T>(compute: impl FnOnce() -> T) -> Result<T> {
+    metered(|| Ok(compute()))
+}
+
 /// Like [`metered`], for a computation that a cancel or a timeout of its statement stops too.
 #[inline(always)]
 pub fn interruptible<T, E: From<SqlError>>(compute: impl FnOnce() -> Result<T, E>) -> Result<T, E> {

@@ -4,7 +4,7 @@ use postgres::Client;
 
 use crate::harness::{Cluster, number};
 
-fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+pub fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..length).map(item)).join(separator)
 }
 

@@ -12,14 +12,16 @@
 
 use baton_transactions::HUGE_VALUE;
 use baton_values::{
-    Result, SqlError, Value, decode_table_row, encode_key, encode_row, quote_ident, sql_error,
-    to_text,
+    Result, SqlError, Value, check_key, decode_table_row, encode_key, encode_row, quote_ident,
+    sql_error, to_text,
 };
 
 use super::{IndexExpressions, RowKey, Wanted, long};
 use crate::{Index, Key, OrSqlError, Table};
 
 const ROW_KEY_FOLLOWS: u16 = 1 << 15;
+/// No such key can be stored, so its further parts are left out.
+const FAR_TOO_LONG: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Entry {
@@ -243,7 +245,10 @@ pub(super) fn make_entry(
             }
         };
         may_repeat |= value.is_null() && index.nulls_distinct;
-        encode_key(value, part.order, key);
+        if key.len() < FAR_TOO_LONG {
+            check_key([value])?;
+            encode_key(value, part.order, key);
+        }
     }
     finish_entry(table, index, (row_key, row), may_repeat, entry).map(|()| true)
 }

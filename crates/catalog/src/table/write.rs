@@ -270,6 +270,8 @@ impl Rows<'_> {
         if let Some(range) = self.statement.transaction().connection().take_coming_range() {
             self.cut_indexes(row, range);
         }
+        let parts = self.table.clustered().map_or(&[][..], |key| &key.parts);
+        baton_values::check_key(parts.iter().filter_map(|part| Some(&row[part.column()?])))?;
         let Some(key) = layout::whole_row_key(self.table, row) else {
             let database = self.statement.transaction().connection().database();
             return Ok(database.next_row_id().to_be_bytes().into());

@@ -134,7 +134,7 @@ impl<'a> Cx<'a> {
         }
         let mut key = Vec::new();
         self.eval_all(conditions.iter().map(|equality| &equality.args()[1]), &mut key).await?;
-        let number = index.keys.find(&key).filter(|_| !key.iter().any(Value::is_null));
+        let number = index.keys.find(&key)?.filter(|_| !key.iter().any(Value::is_null));
         for at in number.into_iter().flat_map(|number| &index.positions[number]) {
             self.restore(&index.slots, index.rows.get(*at as usize));
             self.emit().await?;

@@ -83,7 +83,7 @@ impl<'a> Cx<'a> {
             row.clear();
             self.eval_all(&combine.sources[0], &mut row).await?;
             second.like.add(&row)?;
-            let count = second.find(&row).map(|at| &mut counts[at]);
+            let count = second.find(&row)?.map(|at| &mut counts[at]);
             if count.is_none() && others.count() > 0 {
                 others.push(env, &row, row.iter().chain([&Value::Bool(true)])).await?;
             } else if combine.keeps(count.unwrap_or(&mut 0)) {

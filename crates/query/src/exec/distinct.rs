@@ -3,7 +3,7 @@
 //! Keys are hashed while there is room. The rows with other keys are then sorted, and come at the end.
 
 use baton_spill::Sorter;
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, meter};
 
 use super::Cx;
 use super::table::{Seen, Sighting};
@@ -66,7 +66,7 @@ impl<'a> Cx<'a> {
         while rows.next().await? {
             key.clear();
             self.eval_all(keys, &mut key).await?;
-            if last.as_ref() != Some(&key) {
+            if meter::run(|| last.as_ref() != Some(&key))? {
                 key = last.replace(key).unwrap_or_default();
                 self.emit().await?;
             }

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::slice::ChunksExact;
 
 use baton_spill::{LastKey, Sorter};
-use baton_values::{Result, SortOrder, Value};
+use baton_values::{Result, SortOrder, Value, meter};
 
 use super::Cx;
 use super::aggregate::{STATE_SIZE, State};
@@ -179,7 +179,7 @@ impl Groups<'_, '_> {
     fn find(&mut self) -> Result<Option<usize>> {
         Ok(match &mut self.open {
             Open::None => None,
-            Open::One(key) => (*key == self.key).then_some(0),
+            Open::One(key) => meter::run(|| *key == self.key)?.then_some(0),
             Open::Hashed(keys) => {
                 match keys.meet(self.cx, &self.key, STATE_SIZE * self.calls.len())? {
                     Sighting::First(group) => {

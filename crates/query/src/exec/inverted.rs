@@ -1,7 +1,7 @@
 //! Reads a table through an inverted index.
 
 use baton_catalog::{self as catalog, Sought};
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, meter};
 
 use super::Cx;
 use super::scan::{Sieve, wanted_columns};
@@ -26,7 +26,7 @@ impl<'a> Cx<'a> {
         let (table, mut sought) = (&scan.row.table, Sought::default());
         for IndexProbe { part, probe, value } in &path.probes {
             let value = self.eval(value).await?;
-            sought.narrow(&table.indexes[path.index], *part, *probe, &value);
+            meter::run(|| sought.narrow(&table.indexes[path.index], *part, *probe, &value))?;
             self.step().await?;
         }
         let columns = Vec::from_iter(wanted_columns(scan));

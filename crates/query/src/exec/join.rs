@@ -224,7 +224,7 @@ impl<'a> Cx<'a> {
         let rows = &side.kept;
         let mut index = KeyIndex::new(rows);
         for at in (0..rows.len()).rev() {
-            index.add(at, side.keys.len());
+            index.add(at, side.keys.len())?;
             self.step().await?;
         }
         Ok(Hashed { index, is_matched: vec![false; rows.len()] })
@@ -241,7 +241,7 @@ impl<'a> Cx<'a> {
         let emits_pairs = join.kind.emits_pairs();
         let marks_built = built.emits_matched || built.emits_unmatched;
         let mut is_matched = false;
-        for at in hashed.index.find(key) {
+        for at in hashed.index.find(key)? {
             self.step().await?;
             if !emits_pairs && marks_built && hashed.is_matched[at] {
                 if join.conditions.is_empty() {

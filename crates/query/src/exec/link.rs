@@ -152,6 +152,7 @@ impl<'a> Link<'a> {
             let Some(value) = self.convert(&values[at], from, to)? else { return Ok(None) };
             prefix.push(value);
         }
+        baton_values::check_key(&prefix)?;
         Ok(Some((index, prefix)))
     }
 

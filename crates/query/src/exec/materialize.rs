@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use baton_spill::{Bookmark, Spool, row_size};
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, meter};
 
 use super::{Cx, Reservation};
 use crate::plan::{Materialize, Node, Slot};
@@ -61,7 +61,7 @@ impl<'a> Cx<'a> {
             all.borrow_mut().insert(id, kept.clone());
             kept
         });
-        let places = kept.places.borrow().get(&key).cloned();
+        let places = meter::run(|| kept.places.borrow().get(&key).cloned())?;
         let places = match places {
             Some(places) => places,
             None => Box::pin(self.keep_rows(input, &kept, key)).await?,
@@ -89,7 +89,7 @@ impl<'a> Cx<'a> {
             keeping.await?;
         }
         let places = first..kept.rows.borrow().len();
-        kept.places.borrow_mut().insert(key, places.clone());
+        meter::run(|| kept.places.borrow_mut().insert(key, places.clone()))?;
         Ok(places)
     }
 }

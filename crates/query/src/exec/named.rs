@@ -55,6 +55,7 @@ impl<'a> Cx<'a> {
             _ => None,
         };
         let values = path.equal.iter().map(value).collect::<Option<Vec<_>>>()?;
+        baton_values::check_key(&values).ok()?;
         Some([&index.oid.to_be_bytes()[..], &key_prefix(index, &values)].concat())
     }
 }

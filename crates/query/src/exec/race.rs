@@ -54,7 +54,7 @@ impl<'a> Cx<'a> {
         }
         for at in 0..kept.len() {
             self.restore(&slots, kept.get(at));
-            if emitted.find(&[self.get(key)]).is_none() {
+            if emitted.find(&[self.get(key)])?.is_none() {
                 self.emit().await?;
             }
         }

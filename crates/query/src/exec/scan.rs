@@ -7,7 +7,7 @@ use std::ops::Bound;
 
 use baton_catalog::{self as catalog, KeyRange, RowKey, Rows, Wanted};
 use baton_transactions::{Direction, Sight};
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, check_key, meter};
 use futures::FutureExt;
 use smallvec::SmallVec;
 
@@ -38,6 +38,7 @@ impl<'a> Cx<'a> {
             let KeyMatch::Equal(value) = part else { unreachable!("the scan is by key") };
             values.push(self.eval(value).await?);
         }
+        check_key(&values)?;
         let rows = Rows::new(&scan.row.table, self.statement());
         Ok((!values.iter().any(Value::is_null)).then(|| rows.key(&values)))
     }
@@ -126,11 +127,17 @@ impl<'a> Cx<'a> {
         ) else {
             return Ok(());
         };
+        for limit in [&low, &high] {
+            if let Bound::Included(value) | Bound::Excluded(value) = limit {
+                check_key([value])?;
+            }
+        }
         // Counts through the combinations, with the last part moving fastest.
         let mut picked = vec![0; choices.len()];
         loop {
             let prefix: Vec<_> =
                 choices.iter().zip(&picked).map(|(values, at)| values[*at].clone()).collect();
+            check_key(&prefix)?;
             let range = KeyRange {
                 index: path.index,
                 prefix: &prefix,
@@ -176,9 +183,11 @@ impl<'a> Cx<'a> {
             },
         };
         values.retain(|value| !value.is_null());
-        values.sort_unstable();
-        values.dedup();
-        Ok(values)
+        meter::run(|| {
+            values.sort_unstable();
+            values.dedup();
+            values
+        })
     }
 
     /// `None` if a limit is NULL, which no value is within.

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use baton_spill::{Sorter, row_size};
 use baton_values::meter::metered;
-use baton_values::{LikeRecords, Result, SortOrder, Value};
+use baton_values::{LikeRecords, Result, SortOrder, Value, meter};
 
 use super::relay::Stream;
 use super::{Cx, Reservation};
@@ -98,7 +98,8 @@ impl<'a> Cx<'a> {
         while rows.next().await? {
             key.clear();
             self.eval_all(keys.iter().map(|key| &key.expr), &mut key).await?;
-            if count >= LEAST_BATCH && compare(&orders[..presorted], &last, &key).is_ne() {
+            let has_changed = || compare(&orders[..presorted], &last, &key).is_ne();
+            if count >= LEAST_BATCH && meter::run(has_changed)? {
                 // The input goes on from this row, and may read its slots again.
                 waiting.clear();
                 self.save(&slots, &mut waiting);
@@ -131,18 +132,18 @@ impl<'a> Cx<'a> {
             self.eval_all(keys.iter().map(|key| &key.expr), &mut row).await?;
             like.add(&row)?;
             if best.len() == wanted {
-                if best.peek().is_none_or(|worst| compare(orders, &row, &worst.row).is_ge()) {
-                    continue;
-                }
-                memory.shrink(best.pop().map_or(0, |worst| row_size(&worst.row)));
+                let is_beaten = |worst: &Ranked| compare(orders, &row, &worst.row).is_lt();
+                let worst = meter::run(|| best.peek().is_some_and(is_beaten).then(|| best.pop()))?;
+                let Some(worst) = worst.flatten() else { continue };
+                memory.shrink(row_size(&worst.row));
             }
             self.save(slots, &mut row);
             fits = memory.fits(self.run.env.memory(), row_size(&row));
             rank += 1;
-            best.push(Ranked { row: row.drain(..).collect(), rank, orders });
+            meter::run(|| best.push(Ranked { row: row.drain(..).collect(), rank, orders }))?;
         }
         let mut sorted = Vec::new();
-        while let Some(worst) = best.pop() {
+        while let Some(worst) = meter::run(|| best.pop())? {
             sorted.push(worst.row);
             self.step().await?;
         }

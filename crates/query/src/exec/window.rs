@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use baton_spill::{Bookmark, LastKey, Sorter};
-use baton_values::{Result, SortOrder, Value, encode_key, sql_error};
+use baton_values::{Result, SortOrder, Value, encode_key, meter, sql_error};
 
 use super::Cx;
 use super::frame::{Edge, Partition, Position};
@@ -42,10 +42,16 @@ impl<'a> Cx<'a> {
             row.clear();
             let order = window.order.iter().map(|key| &key.expr);
             self.eval_all(window.partition.iter().chain(order), &mut row).await?;
-            encoded.clear();
-            row[..split].iter().for_each(|it| encode_key(it, SortOrder::ASCENDING, &mut encoded));
+            baton_values::check_row(&row)?;
+            let length_of = |value| {
+                encoded.clear();
+                encode_key(value, SortOrder::ASCENDING, &mut encoded);
+                meter::spend_bytes(encoded.len());
+                encoded.len() as i64
+            };
             // Each row says how much of its key is that of its partition.
-            self.sort_row(&mut sorter, &row, (&[Value::Int(encoded.len() as i64)], &slots)).await?;
+            let length = meter::run(|| row[..split].iter().map(length_of).sum())?;
+            self.sort_row(&mut sorter, &row, (&[Value::Int(length)], &slots)).await?;
         }
         if sorter.count() == 0 {
             return Ok(());

@@ -267,7 +267,7 @@ impl<'a> Writer<'a> {
 
     fn require_values(&self, row: &[Value]) -> Result<()> {
         let table = &self.table.name;
-        baton_values::check_row(row)?;
+        baton_values::check_stored_row(row)?;
         if let Some((_, column)) =
             self.table.live_columns().find(|(at, column)| column.not_null && row[*at].is_null())
         {

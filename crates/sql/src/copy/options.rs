@@ -5,6 +5,9 @@ use baton_values::{NoSession, Result, SqlError, Type, parse_text, sql_error};
 
 use crate::settings::Known;
 
+/// A row's size counts no nulls, and with this the widest row of them is still not huge.
+const MAX_NULL_BYTES: usize = 8 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Layout {
     Text,
@@ -97,6 +100,11 @@ impl Options {
 
     /// The characters must leave each other's meaning clear.
     fn check(&self) -> Result<()> {
+        if self.null.len() > MAX_NULL_BYTES {
+            let message =
+                format!("COPY null representation may have at most {MAX_NULL_BYTES} bytes");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        }
         let (csv, delimiter, null) =
             (self.layout == Layout::Csv, self.delimiter, self.null.as_bytes());
         let reads_as_escape = delimiter.is_ascii_lowercase()

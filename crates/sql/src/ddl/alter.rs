@@ -285,6 +285,7 @@ impl Draft<'_> {
             let column = &mut self.table.columns[at];
             column.missing = value.eval(&**self.env, &[]).await?;
             refill.lacks_values |= column.not_null && column.missing.is_null();
+            baton_values::check_digits(self.table.columns.iter().map(|it| &it.missing))?;
         }
         Ok(())
     }

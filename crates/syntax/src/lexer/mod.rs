@@ -1,7 +1,10 @@
 //! Splits text into tokens by PostgreSQL 15's lexical rules.
+//!
+//! One token or comment may have a gigabyte, so every loop over its bytes counts towards the meter.
 
 mod quoted;
 
+use baton_values::meter::spend;
 use baton_values::{KeywordClass, Result, SqlError, SqlState, Text, keyword_class, sql_error};
 
 use crate::ast::Span;
@@ -120,7 +123,18 @@ impl<'s> Lexer<'s> {
     }
 
     fn skip_while(&mut self, test: impl Fn(u8) -> bool) {
-        self.at += self.rest().iter().take_while(|byte| test(**byte)).count();
+        const STRETCH: usize = 1 << 16;
+        loop {
+            let skipped = self.rest().iter().take(STRETCH).take_while(|byte| test(**byte)).count();
+            self.at += skipped;
+            // A text has only so many short ones, or else their loop counts them.
+            if skipped > 64 {
+                spend(skipped);
+            }
+            if skipped < STRETCH {
+                return;
+            }
+        }
     }
 
     fn push(&mut self, kind: Kind, text: Text) {
@@ -158,6 +172,7 @@ impl<'s> Lexer<'s> {
     }
 
     fn skip_line(&mut self) {
+        spend(1);
         self.skip_while(|byte| byte != b'\n' && byte != b'\r');
     }
 
@@ -165,6 +180,7 @@ impl<'s> Lexer<'s> {
     fn skip_comment(&mut self) -> Result<()> {
         let mut depth = 0;
         loop {
+            spend(1);
             match self.rest() {
                 [b'/', b'*', ..] => (depth, self.at) = (depth + 1, self.at + 2),
                 [b'*', b'/', ..] => (depth, self.at) = (depth - 1, self.at + 2),
@@ -262,6 +278,7 @@ impl<'s> Lexer<'s> {
         while is_operator(self.peek(0))
             && !matches!(self.rest(), [b'-', b'-', ..] | [b'/', b'*', ..])
         {
+            spend(1);
             self.at += 1;
         }
         let (run, end) = (self.written(), self.at);

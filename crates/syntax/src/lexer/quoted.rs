@@ -1,5 +1,6 @@
 //! Strings and names in quotes, with their escapes.
 
+use baton_values::meter::spend_bytes;
 use baton_values::{Result, SqlError, Text, check_utf8, sql_error};
 use memchr::{memchr, memchr2, memmem};
 
@@ -42,6 +43,7 @@ impl Lexer<'_> {
         let tag = self.written();
         let length = memmem::find(self.rest(), tag.as_bytes());
         let length = length.ok_or_else(|| self.unterminated("dollar-quoted string"))?;
+        spend_bytes(length);
         let text = self.sql[self.at..self.at + length].into();
         self.at += length + tag.len();
         self.push(Kind::String, text);
@@ -55,6 +57,7 @@ impl Lexer<'_> {
         loop {
             self.at += 1;
             let length = memchr(quote, self.rest()).ok_or_else(|| self.unterminated(what))?;
+            spend_bytes(length);
             text.push_str(&self.sql[self.at..self.at + length]);
             self.at += length + 1;
             if self.peek(0) == quote {
@@ -87,6 +90,7 @@ impl Lexer<'_> {
         loop {
             let length = memchr2(b'\'', b'\\', self.rest());
             let length = length.ok_or_else(|| self.unterminated("quoted string"))?;
+            spend_bytes(length);
             bytes.extend(&self.rest()[..length]);
             let is_escape = self.peek(length) == b'\\';
             self.at += length + 1;
@@ -195,6 +199,7 @@ impl Lexer<'_> {
         };
         let mut text = Text::new();
         while let Some((plain, after)) = rest.split_once(escape) {
+            spend_bytes(plain.len());
             text.push_str(plain);
             rest = after;
             if let Some(after) = rest.strip_prefix(escape) {

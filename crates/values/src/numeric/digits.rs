@@ -165,7 +165,10 @@ impl Numeric {
             WIRE_NEGATIVE_INFINITY => return Some(Numeric::NEGATIVE_INFINITY),
             _ => return None,
         };
-        let coefficient = groups.iter().fold(BigInt::ZERO, |value, group| value * 10000 + group);
+        let coefficient = groups.chunks(4).fold(BigInt::ZERO, |value, groups| {
+            let word = groups.iter().fold(0, |word, &group| word * 10000 + u64::from(group));
+            value * 10000u64.pow(groups.len() as u32) + word
+        });
         let own_scale = 4 * (i32::from(count) - 1 - i32::from(weight as i16));
         let number = Numeric::from_big(coefficient * sign, own_scale).ok()?;
         number.rescale(scale.into(), Rounding::TowardZero).ok()

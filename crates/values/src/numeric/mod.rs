@@ -49,10 +49,14 @@ fn overflow() -> SqlError {
     sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
 }
 
-/// Counts a multiplication, a division or a change of base with a number of so many bits.
-fn spend_on(bits: u64) {
+/// Those of a multiplication, a division or a change of base with a number of so many bits.
+fn steps_for(bits: u64) -> usize {
     let words = (bits / 64) as usize;
-    crate::meter::spend(8 + words + words * words / 16);
+    8 + words + words * words / 16
+}
+
+fn spend_on(bits: u64) {
+    crate::meter::spend(steps_for(bits));
 }
 
 fn ten_to(exponent: i32) -> BigInt {
@@ -153,6 +157,14 @@ impl Numeric {
     pub(crate) fn heap_size(&self) -> usize {
         match &self.0 {
             Repr::Big(coefficient, _) => 48 + coefficient.bits() as usize / 8,
+            _ => 0,
+        }
+    }
+
+    /// What the meter counts for turning it into decimal digits.
+    pub(crate) fn conversion_steps(&self) -> usize {
+        match &self.0 {
+            Repr::Big(coefficient, _) => steps_for(coefficient.bits()),
             _ => 0,
         }
     }

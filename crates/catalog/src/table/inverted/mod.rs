@@ -31,12 +31,11 @@ fn tokens_of(
     let (index, mut tokens) = (&table.indexes[at], Tokens::default());
     if index.predicate.is_none() || expressions.predicate(at, row)? {
         for (number, part) in index.parts.iter().enumerate() {
-            match part.key {
-                Key::Column(column) => tokens.add(index, number, &row[column]),
-                Key::Expression { .. } => {
-                    tokens.add(index, number, &expressions.part(at, number, row)?)
-                }
-            }
+            let value = match part.key {
+                Key::Column(column) => row[column].clone(),
+                Key::Expression { .. } => expressions.part(at, number, row)?,
+            };
+            baton_values::meter::run(|| tokens.add(index, number, &value))?;
         }
     }
     Ok(tokens)

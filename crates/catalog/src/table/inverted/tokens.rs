@@ -58,6 +58,7 @@ impl Tokens {
             // Equal values, such as 1.0 and 1.00, have equal keys.
             self.room.clear();
             encode_key(value, SortOrder::ASCENDING, &mut self.room);
+            baton_values::meter::spend_bytes(self.room.len());
             self.found.push(hash(place, fact, &self.room).to_be_bytes());
         }
     }

@@ -3,7 +3,7 @@
 use baton_catalog::{PartitionBound, Strategy};
 use baton_query::Purpose;
 use baton_syntax::BoundSpec;
-use baton_values::{Result, sql_error};
+use baton_values::{Result, check_digits, meter, sql_error};
 
 use crate::ddl::Draft;
 
@@ -28,7 +28,7 @@ pub(super) async fn compute(
             let mut seen = std::collections::BTreeSet::new();
             for text in texts {
                 let value = value(text).await?;
-                if seen.insert(value.clone()) {
+                if meter::run(|| seen.insert(value.clone()))? {
                     bound.values.push(value);
                 }
                 parent.env.pace().await?;
@@ -53,9 +53,13 @@ pub(super) async fn compute(
             ));
         }
     }
-    for other in by.bounds() {
+    let others = by.bounds();
+    // The parent's definition has them all.
+    let all = others.iter().chain([&bound]);
+    check_digits(all.flat_map(|it| it.values.iter().chain(&it.from).chain(&it.to)))?;
+    for other in others {
         parent.env.pace().await?;
-        if other.overlaps(&bound) {
+        if meter::run(|| other.overlaps(&bound))? {
             return invalid("would overlap another partition");
         }
     }

@@ -32,7 +32,8 @@ pub(super) async fn body(
     let mut statements = Vec::new();
     for text in texts {
         env.pace().await?;
-        match &baton_syntax::parse_in(&env.database.name, text)?[..] {
+        match &baton_values::meter::metered(|| baton_syntax::parse_in(&env.database.name, text))?[..]
+        {
             [Statement::Query(it)]
                 if it.explain.is_none() && !matches!(it.tree.body, ast::Body::Call(_)) => {}
             _ => return Err(SqlError::unsupported("a utility statement in an unquoted body")),
