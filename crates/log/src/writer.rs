@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 
+use baton_host::Instant;
 use baton_model::{Evicted, Levels, Lsn, rehearsal};
-use baton_storage::{Error, Session};
+use baton_storage::{Error, Session, Spacing};
 use parking_lot::Mutex;
 
 use crate::record::{Append, Change};
 
-/// Further appends wait for one of these to end, and grow meanwhile.
-const IN_FLIGHT: usize = 3;
+/// Further appends are [spaced](Spacing), and grow meanwhile.
+const UNSPACED: usize = 3;
 /// A buffer this large is sent even if nobody waits.
 const FULL_BUFFER: usize = 256 << 10;
 /// Writers are held back while this much of the log is not durable.
@@ -40,7 +41,9 @@ struct State {
     wanted: Lsn,
     waiters: Vec<(Lsn, Waker)>,
     in_flight: usize,
+    spacing: Spacing,
     flush_queued: bool,
+    has_timer: bool,
     appends: u64,
     fenced: bool,
 }
@@ -104,7 +107,7 @@ impl Log {
             assert!(lsn <= self.end(), "a wait for log that does not exist");
             state.waiters.push((lsn, cx.waker().clone()));
             state.wanted = state.wanted.max(lsn);
-            if state.may_send() && !std::mem::replace(&mut state.flush_queued, true) {
+            if self.may_send(&mut state) && !std::mem::replace(&mut state.flush_queued, true) {
                 let log = self.clone();
                 baton_host::spawn(async move { log.flush() });
             }
@@ -116,9 +119,30 @@ impl Log {
     fn flush(&self) {
         let mut state = self.0.state.lock();
         state.flush_queued = false;
-        if state.may_send() {
+        if self.may_send(&mut state) {
             self.send(&mut state);
         }
+    }
+
+    /// If it is too soon for an append that is wanted, this sees to it that one goes in time.
+    fn may_send(&self, state: &mut State) -> bool {
+        if state.wanted <= state.sent || state.fenced {
+            return false;
+        } else if state.in_flight < UNSPACED {
+            return true;
+        }
+        let Err(due) = state.spacing.allows(state.in_flight, baton_host::now()) else {
+            return true;
+        };
+        if let Some(due) = due.filter(|_| !std::mem::replace(&mut state.has_timer, true)) {
+            let log = self.clone();
+            baton_host::spawn(async move {
+                baton_host::sleep_until(due).await;
+                log.0.state.lock().has_timer = false;
+                log.flush();
+            });
+        }
+        false
     }
 
     /// Sends under the mutex, which keeps the appends in order.
@@ -131,11 +155,14 @@ impl Log {
         state.in_flight += 1;
         state.appends += 1;
         let (append, log) = (self.0.storage.append(at, bytes.into()), self.clone());
-        baton_host::spawn(async move { log.appended(end, append.await) });
+        let now = baton_host::now();
+        state.spacing.sent(now);
+        baton_host::spawn(async move { log.appended(end, now, append.await) });
     }
 
-    fn appended(&self, end: Lsn, result: Result<(), Error>) {
+    fn appended(&self, end: Lsn, sent: Instant, result: Result<(), Error>) {
         let mut state = self.0.state.lock();
+        state.spacing.answered(sent.elapsed());
         state.in_flight -= 1;
         match result {
             // Storage makes a log durable in order, so this speaks for the earlier appends too.
@@ -143,7 +170,7 @@ impl Log {
             Err(Error::Fenced) => state.fenced = true,
             Err(error) => panic!("storage refused a log append: {error}"),
         }
-        if state.may_send() {
+        if self.may_send(&mut state) {
             self.send(&mut state);
         }
         let (durable, fenced) = (self.durable_lsn(), state.fenced);
@@ -151,11 +178,5 @@ impl Log {
         let served: Vec<_> = served.collect();
         drop(state);
         served.into_iter().for_each(|(_, waker)| waker.wake());
-    }
-}
-
-impl State {
-    fn may_send(&self) -> bool {
-        self.wanted > self.sent && self.in_flight < IN_FLIGHT && !self.fenced
     }
 }

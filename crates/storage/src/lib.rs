@@ -35,7 +35,7 @@ mod time;
 pub use check_in::Condition;
 pub use client::{
     AbandonError, ConnectError, Cut, Destination, Fingerprint, Follower, Found, Milestone,
-    Pedigree, Session, Storage, WRITES_IN_FLIGHT,
+    Pedigree, Session, Storage, Ticker, WRITES_IN_FLIGHT,
 };
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};

@@ -23,6 +23,7 @@ use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::status::LastCheckIn;
+use crate::ticks::Floors;
 use crate::{Contact, DiskUse, Error, Fingerprint, Frontier, Joiner, MirrorState, Time};
 
 pub fn protocol(levels: Levels) -> Protocol {
@@ -291,6 +292,8 @@ pub enum Request {
     Time(Time),
     /// A [`Self::Tick`] that tells the sender's time. From level 3.
     TimedTick(u32, Time),
+    /// One that also raises the floors, which a tick of another kind then stays above. From level 4.
+    TickWithFloors(u32, Time, Floors),
 }
 
 /// A life's write, which a block server stores and also sends on, so that it crosses the node's link once.
@@ -390,6 +393,8 @@ pub enum Answer {
     },
     /// With the latest time that this run has been told.
     TimedReading(u64, Time),
+    /// With the floors too.
+    ReadingWithFloors(u64, Time, Floors),
 }
 
 impl Answer {

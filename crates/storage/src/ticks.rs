@@ -5,14 +5,19 @@
 //! - a majority gave that reading or a lower one, so it is past every tick that ended before, and
 //! - a majority has counted past it, so every later tick will be past it.
 //!
-//! The middle one of three readings is both at once. With only two, the higher is used after the
-//! other mirror has been raised to it. So a dead mirror costs a round trip, and no timeout.
+//! The middle one of three readings is both at once. With only two, the higher is used once the
+//! other mirror has counted past it, or been raised to it. So a dead mirror costs no timeout.
 //! The idea is from Li and others, "Timestamp as a Service, not an Oracle" (VLDB 2024).
+//!
+//! Nor need it cost a round trip, since the other two can count in its place. Each mirror keeps a *floor* for
+//! each seat, and names the floors in its answers. A reading below a floor that another answer names is not used.
+//! Every tick hears from one of those two, so a mirror has as good as counted to the floor that both have.
 
 use std::ops::Range;
 
 use baton_host::planted;
 use baton_model::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use crate::seats::MAX_MIRRORS;
 
@@ -24,16 +29,22 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// The lowest of `readings` that a majority gave or stayed under.
-    pub fn choose(readings: impl IntoIterator<Item = Self>, quorum: usize) -> Option<Self> {
-        let mut sorted = [None; MAX_MIRRORS];
-        sorted.iter_mut().zip(readings).for_each(|(place, reading)| *place = Some(reading));
-        sorted.sort_unstable();
-        sorted.into_iter().flatten().nth(quorum - 1)
-    }
-
     pub fn timestamp(self) -> Timestamp {
         Timestamp(self.value * MAX_MIRRORS as u64 + self.seat as u64)
+    }
+}
+
+/// For each seat, the least reading that may be used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Floors(pub [u64; MAX_MIRRORS]);
+
+impl Floors {
+    pub fn and(self, other: Self) -> Self {
+        Self(std::array::from_fn(|seat| self.0[seat].max(other.0[seat])))
+    }
+
+    pub fn highest(self) -> u64 {
+        self.0.into_iter().fold(0, u64::max)
     }
 }
 
@@ -41,8 +52,11 @@ impl Reading {
 #[derive(Clone, Copy, Debug)]
 pub struct Tally {
     count: u32,
+    above: Timestamp,
     readings: [Option<Reading>; MAX_MIRRORS],
     counted_to: [u64; MAX_MIRRORS],
+    /// Those that each has named.
+    floors: [Floors; MAX_MIRRORS],
 }
 
 pub enum Step {
@@ -54,11 +68,17 @@ pub enum Step {
 
 impl Tally {
     pub fn new(count: u32) -> Self {
-        Self { count, readings: [None; MAX_MIRRORS], counted_to: [0; MAX_MIRRORS] }
+        Self::above(Timestamp(0), count)
+    }
+
+    /// For a tick that should be above this timestamp, if any of its readings is.
+    pub fn above(above: Timestamp, count: u32) -> Self {
+        let (readings, counted_to, floors) = Default::default();
+        Self { count, above, readings, counted_to, floors }
     }
 
     pub fn read(&mut self, seat: usize, value: u64) {
-        self.readings[seat] = Some(Reading { value, seat });
+        self.readings[seat] = self.readings[seat].max(Some(Reading { value, seat }));
         self.raised(seat, value + u64::from(self.count));
     }
 
@@ -66,12 +86,45 @@ impl Tally {
         self.counted_to[seat] = self.counted_to[seat].max(to);
     }
 
+    /// Takes the floors that came with a reading.
+    pub fn hear_of(&mut self, seat: usize, floors: Floors) {
+        self.floors[seat] = self.floors[seat].and(floors);
+    }
+
+    pub fn floors(&self) -> Floors {
+        self.floors.into_iter().fold(Floors::default(), Floors::and)
+    }
+
+    pub fn has_answered(&self, seat: usize) -> bool {
+        self.readings[seat].is_some()
+    }
+
+    pub fn is_below_its_floor(&self, seat: usize) -> bool {
+        self.readings[seat].is_some_and(|it| it.value < self.floors().0[seat])
+            && !planted!("mirrors-read-below-a-floor")
+    }
+
+    /// The lowest reading that a majority gave or stayed under, or a higher one if that keeps the order.
+    fn choose(&self, quorum: usize) -> Option<Reading> {
+        let mut sorted = self.readings.map(|it| it.filter(|it| !self.is_below_its_floor(it.seat)));
+        sorted.sort_unstable();
+        let mut fit = sorted.into_iter().flatten().skip(quorum - 1).peekable();
+        let lowest = *fit.peek()?;
+        let is_in_order = |it: &Reading| it.timestamp() > self.above;
+        fit.find(is_in_order).filter(|_| !planted!("ticks-take-the-middle")).or(Some(lowest))
+    }
+
+    /// The floor that both of the others have for a seat.
+    fn kept_floor(&self, seat: usize) -> u64 {
+        let kept = (0..MAX_MIRRORS).filter(|&it| it != seat).map(|it| self.floors[it].0[seat]);
+        if planted!("mirrors-trust-one-floor") { kept.max() } else { kept.min() }.unwrap_or(0)
+    }
+
     pub fn step(&self, quorum: usize) -> Step {
-        let Some(chosen) = Reading::choose(self.readings.into_iter().flatten(), quorum) else {
-            return Step::Wait;
-        };
+        let Some(chosen) = self.choose(quorum) else { return Step::Wait };
         let end = chosen.value + u64::from(self.count);
-        let is_past = self.counted_to.map(|to| to >= end);
+        let is_past: [bool; MAX_MIRRORS] =
+            std::array::from_fn(|seat| self.counted_to[seat].max(self.kept_floor(seat)) >= end);
         if is_past.iter().filter(|&&is| is).count() >= quorum
             || planted!("mirrors-tick-without-raising")
         {
@@ -97,6 +150,11 @@ impl Ticks {
     /// The highest of those that have not been taken.
     pub fn highest(&self) -> Option<Timestamp> {
         self.values.clone().next_back().map(|value| self.timestamp(value))
+    }
+
+    /// The reading after the last.
+    pub(crate) fn end(&self) -> u64 {
+        self.values.end
     }
 
     fn timestamp(&self, value: u64) -> Timestamp {

@@ -1,27 +1,31 @@
-//! Taking a tick from the mirrors, by the rules in [`crate::ticks`].
+//! Taking ticks from the mirrors, by the rules in [`crate::ticks`].
 //!
-//! A mirror that keeps answering last is raised far ahead of the others. It has then counted past
-//! whatever they give, so their two readings settle a tick in one round trip.
+//! Two readings settle a tick once a second mirror is known to have counted past the higher. That news comes
+//! with the third reading, with a later tick's, or after a raise. A mirror that keeps missing ticks is given a
+//! floor far ahead of the others, so that their two readings need no such news.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use baton_host::{planted, rare};
-use baton_model::{Level, LifeId};
-use futures::FutureExt;
+use baton_model::{Level, LifeId, Timestamp};
 use parking_lot::Mutex;
 
-use super::lane::Call;
 use super::round::{Fan, Round};
 use crate::protocol::{Answer, Request};
 use crate::seats::{Incarnation, MAX_MIRRORS};
-use crate::ticks::{Step, Tally};
-use crate::{Error, Ticks};
+use crate::ticks::{Floors, Step, Tally};
+use crate::{Error, Ticks, Time};
 
 /// How many ticks in a row a mirror must miss to be put ahead, and by how many readings.
 const LATE_TICKS: u32 = 32;
-const LEAD: u64 = 1 << 15;
+const LEAD: u64 = 1 << 17;
 
 /// One worker's access to the clock.
+#[derive(Clone)]
 pub struct Clock {
     pub fan: Fan,
     life: LifeId,
@@ -33,9 +37,22 @@ pub struct Clock {
 struct Laggard {
     seat: usize,
     missed: u32,
-    /// How far it is known to have counted, and which incarnation said so.
-    counted_to: (u64, Incarnation),
-    raising: Option<(u64, Call)>,
+    /// The highest that the mirrors have told of, or are to be told.
+    floors: Floors,
+}
+
+/// Ticks that overlap, and end in the order in which they were asked for. They nearly always rise in that order.
+pub struct Ticker {
+    clock: Clock,
+    out: VecDeque<Tick>,
+    /// The highest timestamp that it has given.
+    highest: Timestamp,
+}
+
+struct Tick {
+    round: Round,
+    count: u32,
+    told: Option<Time>,
 }
 
 impl Clock {
@@ -43,93 +60,149 @@ impl Clock {
         Self { fan, life, laggard: Arc::default() }
     }
 
-    /// The requests are sent when called.
-    pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-        let (link, life) = (self.fan.link(), self.life);
-        let is_timed = link.known().roster.view.level >= Level::THIRD
-            && !planted!("rule-27-ticks-carry-no-time");
-        let told = is_timed.then(|| link.time.for_mirrors(life));
-        let request = told.map_or(Request::Tick(count), |told| Request::TimedTick(count, told));
-        let mut round = self.fan.ask_all(request);
-        let laggard = (self.fan.link().mirrors() == MAX_MIRRORS).then(|| self.laggard.clone());
-        async move {
-            let ticks = round.until(|round| settle(round, count, laggard.as_deref())).await?;
-            let time = &round.fan().link().time;
-            let remembered = round.answers().filter_map(|(_, answer)| match *answer {
-                Answer::TimedReading(_, latest) => Some(latest),
-                _ => None,
-            });
-            time.hear_from_mirrors(life, remembered, round.quorum());
-            told.inspect(|&told| time.note_kept(told));
-            Ok(ticks)
-        }
+    pub fn ticker(&self) -> Ticker {
+        Ticker { clock: self.clone(), out: VecDeque::new(), highest: Timestamp(0) }
     }
 }
 
-fn settle(round: &mut Round, count: u32, laggard: Option<&Mutex<Laggard>>) -> Option<Ticks> {
-    let (mut tally, mut has_read, mut highest) = (Tally::new(count), [false; MAX_MIRRORS], 0);
-    for (seat, request, answer) in round.exchanges() {
-        match (request, answer) {
-            (&Request::RaiseClock(to), Answer::Done) => tally.raised(seat, to),
-            (_, &(Answer::Reading(value) | Answer::TimedReading(value, _))) => {
-                tally.read(seat, value);
-                (has_read[seat], highest) = (true, highest.max(value));
+impl Ticker {
+    /// Asks for `count` timestamps, all higher than any issued before this call.
+    pub fn ask(&mut self, count: u32) {
+        let Clock { fan, life, laggard } = &self.clock;
+        let level = fan.link().known().roster.view.level;
+        let is_timed = level >= Level::THIRD && !planted!("rule-27-ticks-carry-no-time");
+        let told = is_timed.then(|| fan.link().time.for_mirrors(*life));
+        let request = match told {
+            Some(told) if level >= Level::FOURTH => {
+                Request::TickWithFloors(count, told, laggard.lock().floors)
             }
-            (_, other) => other.mismatched(),
-        }
-    }
-    let mut laggard = laggard.map(Mutex::lock);
-    if let Some(laggard) = &mut laggard {
-        tally.raised(laggard.seat, laggard.counted_to(round.fan()));
-    }
-    let (end, is_short) = match tally.step(round.quorum()) {
-        Step::Wait => return None,
-        Step::Raise(end, is_short) => (end, is_short),
-        Step::Use(ticks) => {
-            if let Some(laggard) = &mut laggard {
-                laggard.note(round.fan(), has_read.iter().position(|has| !has), highest);
-            }
-            return Some(ticks);
-        }
-    };
-    for seat in (0..MAX_MIRRORS).filter(|&seat| is_short[seat]) {
-        let raises = |(asked, request): (usize, &Request)| {
-            asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
+            Some(told) => Request::TimedTick(count, told),
+            None => Request::Tick(count),
         };
-        if !round.requests().any(raises) {
-            round.ask(seat, Request::RaiseClock(end));
+        self.out.push_back(Tick { round: fan.ask_all(request), count, told });
+    }
+
+    /// The oldest that is out, or none ever. It may be cancelled.
+    pub async fn answer(&mut self) -> Result<Ticks, Error> {
+        poll_fn(|cx| self.poll(cx)).await
+    }
+
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Ticks, Error>> {
+        let Some((tick, later)) = self.out.make_contiguous().split_first_mut() else {
+            return Poll::Pending;
+        };
+        later.iter_mut().try_for_each(|later| later.round.advance(cx))?;
+        let (count, highest) = (tick.count, self.highest);
+        let decide = |round: &mut Round| settle(round, Tally::above(highest, count), later);
+        let settled = ready!(pin!(tick.round.until(decide)).poll(cx));
+        let Tick { round, told, .. } = self.out.pop_front().expect("it was the oldest");
+        let (ticks, tally) = settled?;
+
+        let Clock { fan, life, laggard } = &self.clock;
+        let remembered = round.answers().filter_map(|(_, answer)| match *answer {
+            Answer::TimedReading(_, latest) | Answer::ReadingWithFloors(_, latest, _) => {
+                Some(latest)
+            }
+            _ => None,
+        });
+        fan.link().time.hear_from_mirrors(*life, remembered, round.quorum());
+        told.inspect(|&told| fan.link().time.note_kept(told));
+        if fan.voters() == MAX_MIRRORS {
+            laggard.lock().note(&tally, &ticks);
+        }
+        self.highest = highest.max(ticks.highest().unwrap_or_default());
+        Poll::Ready(Ok(ticks))
+    }
+}
+
+impl Tick {
+    /// How far each mirror had counted when it answered, and which incarnation that was.
+    fn counts(&self) -> impl Iterator<Item = (usize, Incarnation, u64)> {
+        self.round.signed_answers().filter_map(|(seat, by, answer)| {
+            Some((seat, by, reading_in(answer)? + u64::from(self.count)))
+        })
+    }
+}
+
+fn reading_in(answer: &Answer) -> Option<u64> {
+    match *answer {
+        Answer::Reading(value)
+        | Answer::TimedReading(value, _)
+        | Answer::ReadingWithFloors(value, ..) => Some(value),
+        _ => None,
+    }
+}
+
+fn settle(round: &mut Round, mut tally: Tally, later: &[Tick]) -> Option<(Ticks, Tally)> {
+    for (seat, request, answer) in round.exchanges() {
+        match (request, reading_in(answer)) {
+            (&Request::RaiseClock(to), None) => tally.raised(seat, to),
+            (_, Some(value)) => tally.read(seat, value),
+            _ => answer.mismatched(),
+        }
+        if let Answer::ReadingWithFloors(.., floors) = *answer {
+            tally.hear_of(seat, floors);
+        }
+    }
+    for (seat, by, to) in later.iter().flat_map(Tick::counts) {
+        // Like any answer, this one is void once its incarnation is superseded.
+        if by >= round.fan().link().incarnation(seat) && !planted!("later-ticks-settle-none") {
+            tally.raised(seat, to);
+        }
+    }
+    match tally.step(round.quorum()) {
+        Step::Use(ticks) => return Some((ticks, tally)),
+        Step::Wait => read_again(round, &tally),
+        Step::Raise(end, is_short) => {
+            for seat in (0..MAX_MIRRORS).filter(|&seat| is_short[seat]) {
+                let raises = |(asked, request): (usize, &Request)| {
+                    asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
+                };
+                // Its answer to the next tick comes sooner, and mostly does as well.
+                let is_awaited = |next: &Tick| next.counts().all(|(by, ..)| by != seat);
+                if !later.first().is_some_and(is_awaited) && !round.requests().any(raises) {
+                    round.ask(seat, Request::RaiseClock(end));
+                }
+            }
         }
     }
     None
 }
 
-impl Laggard {
-    /// Like any answer, this one is void once its incarnation is superseded.
-    fn counted_to(&mut self, fan: &Fan) -> u64 {
-        if let Some((to, call)) = &mut self.raising
-            && let Some((by, result)) = call.now_or_never()
-        {
-            if result.is_ok() {
-                self.counted_to = (*to, by);
+/// Tells its floor to each mirror whose reading was below that, and asks it for another.
+fn read_again(round: &mut Round, tally: &Tally) {
+    let floors = tally.floors();
+    for seat in (0..MAX_MIRRORS).filter(|&seat| tally.is_below_its_floor(seat)) {
+        let ticks = round.requests().filter_map(|(asked, request)| match *request {
+            Request::TickWithFloors(count, told, sent) if asked == seat => {
+                Some((count, told, sent))
             }
-            self.raising = None;
+            _ => None,
+        });
+        if let Some((count, told, _)) = ticks.last().filter(|it| it.2.0[seat] < floors.0[seat]) {
+            rare!("storage-reading-is-below-its-floor");
+            round.ask(seat, Request::TickWithFloors(count, told, floors));
         }
-        let (to, by) = self.counted_to;
-        if by == fan.link().incarnation(self.seat) { to } else { 0 }
     }
+}
 
+impl Laggard {
     /// Notes which mirror a tick did without, and how far the others had counted.
-    fn note(&mut self, fan: &Fan, missing: Option<usize>, reading: u64) {
+    fn note(&mut self, tally: &Tally, ticks: &Ticks) {
+        self.floors = self.floors.and(tally.floors());
+        let missing = (0..MAX_MIRRORS).find(|&seat| !tally.has_answered(seat));
         if missing != Some(self.seat) {
-            *self = Self { seat: missing.unwrap_or(self.seat), ..Self::default() };
+            (self.seat, self.missed) = (missing.unwrap_or(self.seat), 0);
             return;
         }
         self.missed = self.missed.saturating_add(1);
-        let is_due = self.missed >= LATE_TICKS && self.counted_to(fan) < reading + LEAD / 2;
-        if is_due && self.raising.is_none() {
+        let floor = &mut self.floors.0[self.seat];
+        if self.missed >= LATE_TICKS
+            && *floor < ticks.end() + LEAD / 2
+            && !planted!("lost-mirror-gets-no-floor")
+        {
             rare!("storage-puts-a-slow-clock-ahead");
-            let request = Arc::new(Request::RaiseClock(reading + LEAD));
-            self.raising = Some((reading + LEAD, fan.lanes()[self.seat].call(request, None)));
+            *floor = ticks.end() + LEAD;
         }
     }
 }

@@ -32,6 +32,7 @@ use crate::{Contact, Error, Joiner, Roster, Swap};
 
 pub use abandon::AbandonError;
 pub use chart::Destination;
+pub use clock::Ticker;
 pub use discovery::Fingerprint;
 pub(crate) use discovery::find_database;
 pub use follower::{Cut, Follower};

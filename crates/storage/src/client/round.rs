@@ -294,6 +294,14 @@ impl Round {
         })
     }
 
+    /// Like [`Self::answers`], each with the incarnation that gave it.
+    pub fn signed_answers(&self) -> impl Iterator<Item = (usize, Incarnation, &Answer)> {
+        self.questions.iter().filter_map(|question| match &question.state {
+            State::Answered(by, answer) => Some((question.seat, *by, answer)),
+            _ => None,
+        })
+    }
+
     pub fn has_failure(&self) -> bool {
         self.failure(1).is_some()
     }
@@ -402,7 +410,7 @@ impl Round {
     }
 
     /// Takes in what has arrived. Fails with an error that no other mirror could overrule.
-    fn advance(&mut self, cx: &mut Context<'_>) -> Result<(), Error> {
+    pub fn advance(&mut self, cx: &mut Context<'_>) -> Result<(), Error> {
         let Self { fan, questions, .. } = self;
         let had_answers = questions.iter().any(Question::is_answered);
         questions.iter_mut().try_for_each(|question| question.advance(fan, cx))?;

@@ -1,8 +1,13 @@
 //! One mirror's counter. It gives readings from memory, below a ceiling that is saved ahead of need.
 //! After a restart it goes on from the saved ceiling, so it never goes back.
+//!
+//! The [floors](crate::ticks) stay below the ceiling too. So a mirror that has forgotten them has counted past them.
+
+use crate::ticks::Floors;
 
 pub struct Clock {
     next: u64,
+    floors: Floors,
     ceiling: u64,
     /// How far ahead of `next` a new ceiling is put.
     reserve: u64,
@@ -14,7 +19,8 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(saved_ceiling: u64, reserve: u64) -> Self {
-        Self { next: saved_ceiling, ceiling: saved_ceiling, reserve, wanted: 0, queued: 0 }
+        let (floors, wanted, queued) = Default::default();
+        Self { next: saved_ceiling, floors, ceiling: saved_ceiling, reserve, wanted, queued }
     }
 
     /// What `work` gives, if it need not wait. Otherwise it must go on with [`Self::use_in_turn`].
@@ -31,8 +37,26 @@ impl Clock {
 
     /// The first of `count` readings, or none until a higher ceiling has been saved.
     pub fn tick(&mut self, count: u32) -> Option<u64> {
+        // The asker is not told of the floors.
+        self.next = self.next();
+        self.read(count)
+    }
+
+    /// The same for the mirror in this seat, with the floors that it has kept after adding these.
+    pub fn tick_with_floors(
+        &mut self,
+        count: u32,
+        seat: usize,
+        floors: Floors,
+    ) -> Option<(u64, Floors)> {
+        self.floors = self.floors.and(floors);
+        self.next = self.next.max(self.floors.0[seat]);
+        self.read(count).map(|first| (first, self.floors))
+    }
+
+    fn read(&mut self, count: u32) -> Option<u64> {
         let first = self.next;
-        if first + u64::from(count) > self.ceiling {
+        if self.floors.highest().max(first + u64::from(count)) > self.ceiling {
             self.wanted = self.wanted.max(count.into());
             return None;
         }
@@ -46,17 +70,17 @@ impl Clock {
         to <= self.ceiling
     }
 
-    /// Above every reading so far.
+    /// Above every reading so far, and below no floor.
     pub fn next(&self) -> u64 {
-        self.next
+        self.next.max(self.floors.highest())
     }
 
     pub fn is_running_low(&self) -> bool {
-        self.ceiling.saturating_sub(self.next) < self.reserve / 2
+        self.ceiling.saturating_sub(self.next()) < self.reserve / 2
     }
 
     pub fn ceiling_to_save(&mut self) -> u64 {
-        self.ceiling.max(self.next + self.reserve + std::mem::take(&mut self.wanted))
+        self.ceiling.max(self.next() + self.reserve + std::mem::take(&mut self.wanted))
     }
 
     pub fn saved(&mut self, ceiling: u64) {

@@ -28,6 +28,7 @@ pub struct Connection {
     pub client: Arc<Client>,
     /// What the client supports.
     pub levels: Levels,
+    pub seat: usize,
 }
 
 impl Connection {
@@ -72,7 +73,9 @@ impl Connection {
     pub fn is_within_limits(request: &Request, blocks: &Blocks) -> bool {
         let fit = |all: &[Page]| all.len() <= MAX_WRITE && all.iter().all(|page| blocks.fits(page));
         match request {
-            Request::Tick(count) | Request::TimedTick(count, _) => (1..=MAX_TICKS).contains(count),
+            Request::Tick(count)
+            | Request::TimedTick(count, _)
+            | Request::TickWithFloors(count, ..) => (1..=MAX_TICKS).contains(count),
             Request::Append(_, bytes) => (1..=MAX_APPEND).contains(&bytes.len()),
             Request::ReadLog(_, range) => range.end.0.saturating_sub(range.start.0) <= MAX_LOG_READ,
             Request::StoredVersions(ids) => ids.len() <= MAX_VERSIONS,
@@ -204,6 +207,13 @@ impl Connection {
                 let latest = self.service.hear_time(told);
                 let answer = move |reading| Answer::TimedReading(reading, latest);
                 self.use_clock(replier, move |clock| clock.tick(count).map(answer));
+            }
+            Request::TickWithFloors(count, told, floors) => {
+                let (latest, seat) = (self.service.hear_time(told), self.seat);
+                let answer = move |(it, floors)| Answer::ReadingWithFloors(it, latest, floors);
+                self.use_clock(replier, move |clock| {
+                    clock.tick_with_floors(count, seat, floors).map(answer)
+                });
             }
             Request::RaiseClock(to) => {
                 self.use_clock(replier, move |clock| clock.raise(to).then_some(Answer::Done));

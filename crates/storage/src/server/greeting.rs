@@ -78,19 +78,17 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             Err(None)
         }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
-        Hello::Open(opening) => {
-            check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
-        }
+        Hello::Open(opening) => check(&service, opening).await.map(|()| opening).map_err(Some),
     };
-    let purpose = match verdict {
-        Ok(purpose) => purpose,
+    let Opening { purpose, seat, .. } = match verdict {
+        Ok(opening) => opening,
         Err(refusal) => return turn_away(&sender, receiver, refusal).await,
     };
 
     let client = Client::new(id, purpose, sender, service.health.clone(), &service.buffers);
     baton_host::spawn_on(worker_for(purpose, id), move || async move {
         if service.clients.lock().welcome(&client, &service.history) {
-            Connection { service: service.clone(), client, levels: receiver.levels }
+            Connection { service: service.clone(), client, levels: receiver.levels, seat }
                 .serve(receiver)
                 .await;
             service.clients.lock().disconnected(id);

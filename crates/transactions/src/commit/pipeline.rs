@@ -16,7 +16,6 @@ use baton_model::waits::Cause;
 use baton_model::{Lsn, Timestamp};
 use baton_storage::{Ticks, Time};
 use futures::future::{Fuse, FutureExt};
-use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -278,7 +277,8 @@ impl Pipeline {
 
     /// Does what the queue says, until the life ends.
     pub async fn run(&self, node: &NodeState) -> Result<()> {
-        let (mut recorder, mut ticking) = (Recorder::new(node), FuturesUnordered::new());
+        let (mut recorder, mut ticker) = (Recorder::new(node), self.life.storage().ticker());
+        let mut rounds = VecDeque::new();
         // The commits that have been served, and not yet recorded.
         let mut served = Vec::new();
         loop {
@@ -286,10 +286,11 @@ impl Pipeline {
             match self.advance(|queue| queue.step(now)) {
                 Step::Tick(round, count) => {
                     node.counters.ticks.add_one();
-                    ticking.push(self.life.storage().tick(count).map(move |it| (round, it, now)));
+                    ticker.ask(count);
+                    rounds.push_back((round, now));
                 }
                 Step::Ask(to, ticket) => {
-                    node.tell(to, &Message::Question(ticket.0, Question::HasView))
+                    node.tell_at_once(to, &Message::Question(ticket.0, Question::HasView))
                 }
                 Step::Serve(waiters, ticks) => served.extend(self.serve(waiters, ticks)),
                 Step::Record(last) => {
@@ -297,7 +298,8 @@ impl Pipeline {
                     self.record(node, std::mem::replace(&mut served, later), &mut recorder).await?
                 }
                 Step::Wait(until) => futures::select_biased! {
-                    (round, ticks, sent) = ticking.select_next_some() => {
+                    ticks = ticker.answer().fuse() => {
+                        let (round, sent) = rounds.pop_front().expect("it was asked for");
                         let ticks = ticks.map_err(|_| Error::Evicted)?;
                         ticks.highest().inspect(|&highest| self.cache.hear_of(highest));
                         self.advance(|queue| queue.ticked(round, ticks, sent.elapsed()));

@@ -24,7 +24,7 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use super::clock::Clock;
+use super::clock::{Clock, Ticker};
 use super::lane::Lane;
 use super::link::Link;
 use super::round::Fan;
@@ -71,14 +71,13 @@ impl Session {
         let block_size = link.known().block_size;
         link.known().decree.view.member(life).inspect(|member| link.chart.set_slot(member.slot));
         // Recovery keeps no pace, since others wait for it, and writes have a longer one of their own.
+        // Ticks and appends are spaced before they are made.
         let pace = Pace::default();
         let router = |worker| Router {
             root: on(worker, Purpose::Bulk(life)).keeping(&pace),
             servers: Servers::new(Some(worker), link, Purpose::Bulk(life)).keeping(&pace),
         };
-        let ticks = on_each(Purpose::Commits(life))
-            .map(|fan| Clock::new(fan.keeping(&pace), life))
-            .collect();
+        let ticks = on_each(Purpose::Commits(life)).map(|fan| Clock::new(fan, life)).collect();
         let reads = Vec::from_iter((0..=last_worker).map(router));
         let servers = || Servers::new(Some(last_worker), link, Purpose::Bulk(life));
         let fans = Arc::new(Fans {
@@ -91,7 +90,7 @@ impl Session {
                 servers: servers().shared_by(baton_host::workers_for_clients()).keeping(&pace),
             },
             reads,
-            appends: on(0, Purpose::Commits(life)).keeping(&pace),
+            appends: on(0, Purpose::Commits(life)),
             writes: Router {
                 root: on(last_worker, Purpose::Bulk(life)),
                 servers: servers().paced(),
@@ -196,7 +195,14 @@ impl Session {
     /// Returns `count` timestamps, all higher than any issued before this call. The request is sent
     /// when called.
     pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-        self.0.ticks[baton_host::worker()].tick(count)
+        let mut ticker = self.ticker();
+        ticker.ask(count);
+        async move { ticker.answer().await }
+    }
+
+    /// For many such calls, whose answers arrive on this worker.
+    pub fn ticker(&self) -> Ticker {
+        self.0.ticks[baton_host::worker()].ticker()
     }
 
     /// Adds `bytes` to this life's log, whole or not at all, and resolves once they are durable.
