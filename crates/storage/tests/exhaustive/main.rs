@@ -72,6 +72,18 @@ fn ticks_are_unique_and_never_go_back() {
 }
 
 #[test]
+fn so_they_are_when_a_mirror_has_a_floor() {
+    for laggard in rebuild::SEATS {
+        holds(clock::Set::new(2 + extra(), laggard, false).with_floors(true));
+        holds(clock::Set::new(2 + extra(), laggard, true).with_floors(false));
+    }
+    for bug in ["mirrors-read-below-a-floor", "mirrors-trust-one-floor"] {
+        let start = clock::Set::new(3, 2, false).with_floors(false);
+        assert_eq!(explore(start, Some(bug)), Err("a tick never goes back"), "{bug}");
+    }
+}
+
+#[test]
 fn each_rule_is_needed() {
     for (bug, property) in [
         ("mirrors-ignore-an-accepted-decree", "one decree is decided"),

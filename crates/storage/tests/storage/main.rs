@@ -27,5 +27,6 @@ mod rollbacks;
 mod siblings;
 mod slices;
 mod stuck_mirrors;
+mod ticks;
 mod views;
 mod vouched_folders;

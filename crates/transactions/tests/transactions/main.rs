@@ -3,6 +3,7 @@
 mod additions;
 mod annex;
 mod blankets;
+mod commit_waits;
 mod crowds;
 mod errands;
 mod faults;
