@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::{now, sleep, timeout_at};
-use baton_simhost::{Config, Delay, Machine};
+use baton_simhost::{Config, Delay, Machine, random};
 use baton_storage::{Session, Storage};
 use futures::future::join_all;
 
@@ -24,8 +24,17 @@ async fn start(least_micros: u64) -> (Set, Storage, Vec<Session>) {
         sessions.push(admit(&storage).await);
     }
     pause(100).await;
-    let delay = Delay::micros(least_micros, ROUND_TRIP.as_micros() as u64);
-    set.0.iter().for_each(|rig| Machine::current().link_to(rig.machine).set_delay(delay));
+    let links = set.0.each_ref().map(|rig| Machine::current().link_to(rig.machine));
+    // A range of delays would have spikes too.
+    baton_host::spawn(async move {
+        loop {
+            for link in links {
+                let jitter = random::below(ROUND_TRIP.as_micros() as u64 - least_micros);
+                link.set_delay(Delay::exactly_micros(least_micros + jitter));
+            }
+            sleep(Duration::from_micros(200)).await;
+        }
+    });
     (set, storage, sessions)
 }
 
@@ -68,8 +77,7 @@ fn a_dead_or_frozen_mirror_costs_no_second_round_trip() {
             slow_share(&sessions).await
         };
         let shares = [None, Some("lost-mirror-gets-no-floor")].map(|it| with_bug(it, story()));
-        // The network itself holds up a few.
-        assert!(shares[0] <= 6 && shares[1] > 30, "{shares:?}");
+        assert!(shares[0] <= 2 && shares[1] > 30, "{shares:?}");
     }
 }
 

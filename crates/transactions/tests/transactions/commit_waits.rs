@@ -36,7 +36,7 @@ fn a_busy_nodes_commit_takes_little_more_than_a_tick_and_an_append() {
         let story = async {
             let cluster = Cluster::start(1).await;
             let link = cluster.nodes[0].machine.link_to(cluster.bed.storage);
-            link.set_delay(Delay::micros(19_000, 19_500));
+            link.set_delay(Delay::exactly_micros(19_500));
             let commit = async |row: u32| {
                 let (client, mut times) = (cluster.client(0).await, Vec::new());
                 for turn in 0..20 {
