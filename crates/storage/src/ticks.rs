@@ -29,6 +29,14 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
+    /// The lowest of `readings` that a majority gave or stayed under.
+    pub fn choose(readings: impl IntoIterator<Item = Self>, quorum: usize) -> Option<Self> {
+        let mut sorted = [None; MAX_MIRRORS];
+        sorted.iter_mut().zip(readings).for_each(|(place, reading)| *place = Some(reading));
+        sorted.sort_unstable();
+        sorted.into_iter().flatten().nth(quorum - 1)
+    }
+
     pub fn timestamp(self) -> Timestamp {
         Timestamp(self.value * MAX_MIRRORS as u64 + self.seat as u64)
     }
@@ -106,12 +114,11 @@ impl Tally {
 
     /// The lowest reading that a majority gave or stayed under, or a higher one if that keeps the order.
     fn choose(&self, quorum: usize) -> Option<Reading> {
-        let mut sorted = self.readings.map(|it| it.filter(|it| !self.is_below_its_floor(it.seat)));
-        sorted.sort_unstable();
-        let mut fit = sorted.into_iter().flatten().skip(quorum - 1).peekable();
-        let lowest = *fit.peek()?;
-        let is_in_order = |it: &Reading| it.timestamp() > self.above;
-        fit.find(is_in_order).filter(|_| !planted!("ticks-take-the-middle")).or(Some(lowest))
+        let readings = self.readings.into_iter().flatten();
+        let fit = readings.filter(|it| !self.is_below_its_floor(it.seat));
+        let lowest = Reading::choose(fit.clone(), quorum)?;
+        let in_order = fit.filter(|it| *it >= lowest && it.timestamp() > self.above).min();
+        in_order.filter(|_| !planted!("ticks-take-the-middle")).or(Some(lowest))
     }
 
     /// The floor that both of the others have for a seat.
