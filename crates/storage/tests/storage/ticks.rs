@@ -13,9 +13,9 @@ use crate::rig::{Set, admit, pause};
 const ROUND_TRIP: Duration = Duration::from_millis(10);
 const TICKS: usize = 400;
 
-fn with_bug<T: 'static>(bug: Option<&str>, story: impl Future<Output = T> + 'static) -> T {
+fn with_bug<T: 'static>(bug: Option<&str>, story: impl AsyncFn() -> T + 'static) -> T {
     let config = Config { planted: bug.map(str::to_owned), ..Config::new(1) };
-    baton_simhost::run_with(config, story).output
+    baton_simhost::run_with(config, async move { story().await }).output
 }
 
 async fn start(least_micros: u64) -> (Set, Storage, Vec<Session>) {
@@ -29,8 +29,8 @@ async fn start(least_micros: u64) -> (Set, Storage, Vec<Session>) {
     baton_host::spawn(async move {
         loop {
             for link in links {
-                let jitter = random::below(ROUND_TRIP.as_micros() as u64 - least_micros);
-                link.set_delay(Delay::exactly_micros(least_micros + jitter));
+                let micros = random::within(least_micros..=ROUND_TRIP.as_micros() as u64);
+                link.set_delay(Delay::exactly_micros(micros));
             }
             sleep(Duration::from_micros(200)).await;
         }
@@ -76,7 +76,7 @@ fn a_dead_or_frozen_mirror_costs_no_second_round_trip() {
             fault(set.0[2].machine);
             slow_share(&sessions).await
         };
-        let shares = [None, Some("lost-mirror-gets-no-floor")].map(|it| with_bug(it, story()));
+        let shares = [None, Some("lost-mirror-gets-no-floor")].map(|it| with_bug(it, story));
         assert!(shares[0] <= 2 && shares[1] > 30, "{shares:?}");
     }
 }
@@ -102,7 +102,7 @@ fn the_next_ticks_readings_stand_in_for_a_third() {
         times.sort();
         times[sessions.len() / 2]
     };
-    let times = [None, Some("later-ticks-settle-none")].map(|it| with_bug(it, story()));
+    let times = [None, Some("later-ticks-settle-none")].map(|it| with_bug(it, story));
     assert!(times[0] < ROUND_TRIP * 16 / 10 && times[1] > ROUND_TRIP * 18 / 10, "{times:?}");
 }
 
@@ -112,14 +112,14 @@ fn ticks_that_overlap_nearly_always_rise() {
         let (_set, _storage, sessions) = start(1000).await;
         join_all(sessions.iter().map(tick_densely)).await.iter().map(|it| it.1).sum::<usize>()
     };
-    let overtaken = [None, Some("ticks-take-the-middle")].map(|it| with_bug(it, story()));
+    let overtaken = [None, Some("ticks-take-the-middle")].map(|it| with_bug(it, story));
     assert!(2 * overtaken[0] < overtaken[1] && overtaken[0] < TICKS / 10, "{overtaken:?}");
 }
 
 #[test]
 fn a_mirror_that_has_not_heard_of_its_floor_takes_no_tick_back() {
     for (next_to_go, restarts) in [(0, false), (1, false), (0, true), (1, true)] {
-        with_bug(None, async move {
+        with_bug(None, async move || {
             let (Set(rigs), storage, sessions) = start(8000).await;
             let link = Machine::current().link_to(rigs[2].machine);
             link.cut_both_ways();

@@ -43,7 +43,7 @@ fn a_busy_nodes_commit_takes_little_more_than_a_tick_and_an_append() {
                     let put =
                         client.run(async move |it, tree| it.put(tree, &key(row), &[turn]).await);
                     put.await.unwrap();
-                    sleep(Duration::from_micros(baton_simhost::random::below(20_000))).await;
+                    sleep(baton_simhost::random::millis(0..20)).await;
                     let began = now();
                     client.commit().await.unwrap();
                     times.push(began.elapsed());
