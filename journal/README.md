@@ -254,8 +254,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A slot's creation or drop reports an error, and has happened](bugs/failed-slot-creation-leaves-a-slot.md)
 - [The audit log has no replication commands](bugs/audit-misses-replication-commands.md)
 - [A vanished client keeps its locks if bytes to it are unacknowledged](bugs/vanished-client-keeps-its-locks.md)
-- [After one overtaken tick, every batch of a busy node ticks twice](bugs/second-ticks-never-end.md)
-- [A lost replica adds a round trip to most commits](bugs/lost-replica-slows-every-commit.md)
 - [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)
 - [The parts of a restore refuse their plan while the archive runs](bugs/plan-of-a-running-archive-is-refused.md)
 - [A node accepts a row that no node of its size can stream](bugs/accepted-row-blocks-the-stream.md)

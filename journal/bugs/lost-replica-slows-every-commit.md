@@ -6,8 +6,10 @@
 
 **How it showed:** At a round trip of 21 ms, a commit took 68 ms with one replica killed, and 52 to 56 ms with all three. Guarantee 10 says that nobody waits for a lost replica.
 
-**Cause:** Read, and not proved by a patch. With two mirrors left, `Tally::step` in `crates/storage/src/ticks.rs` must raise the lower one's clock before most ticks count.
+**Cause:** With two readings, a tick uses the higher, and first had to raise the other mirror to it. A slow mirror could be put far ahead to spare that, but a dead one could not, and nor could one that was catching up.
 
-**Fix:** Open, and not yet tried. A commit could send the raise beside its append. Snapshots and certifications would still have to wait for it, and recovery would have to raise the clock past a dead log's last commit, since the record can be stored and the raise lost.
+**Fix:** The other two keep a *floor* for the lost mirror, below which no tick uses its readings. That is as good as its having counted so far. A busy node's next tick also shows that the lower mirror has counted on, with no raise. [The entry](../second-ticks.md) has the argument.
 
-**Test:** None in CI. The case judges a speed, on a simulated network that needs root and quiet cores.
+**Test:** `a_dead_or_frozen_mirror_costs_no_second_round_trip`, which fails with the planted bug `lost-mirror-gets-no-floor`. `crates/storage/tests/exhaustive` checks floors through restarts and a lost disk.
+
+**Cost:** A new request and answer, from level 4. Until `baton finalize`, a node that ticks seldom pays the second round trip for a slow mirror too.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_host::{Instant, planted};
+use baton_host::Instant;
 
 /// With `n` calls out, the next waits for `n` of this many parts of a round trip. So four are out as a rule.
 const PARTS: u32 = 16;
@@ -33,9 +33,6 @@ impl Spacing {
         let due = self.last + Self::LEAST.max(self.usual * out as u32 / PARTS);
         match out {
             0 => Ok(()),
-            _ if planted!("calls-leave-in-bursts") => {
-                (out < 4 && now >= self.last + Self::LEAST).then_some(()).ok_or(None)
-            }
             MOST.. => Err(None),
             _ if now >= due => Ok(()),
             _ => Err((self.usual > 2 * TIMER).then_some(due)),

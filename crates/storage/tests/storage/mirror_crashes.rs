@@ -7,7 +7,7 @@ use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::Storage;
 
 use crate::load::{Load, below, has_epoch_between, passes, seeds};
-use crate::rig::{Rig, Set, in_sync, pause};
+use crate::rig::{Rig, Set, allow_floors, in_sync, pause};
 
 async fn disturb(set: &Set, client: Machine) {
     let Rig { machine, .. } = set.0[below(3) as usize];
@@ -92,6 +92,10 @@ async fn faults(set: Set, storage: Storage, is_over: Rc<Cell<bool>>) {
 
 async fn scenario() {
     let (set, storage) = Set::start().await;
+    go_through_faults(set, storage).await;
+}
+
+async fn go_through_faults(set: Set, storage: Storage) {
     let is_over = Rc::new(Cell::new(false));
     let faults = baton_host::spawn_task(faults(set.clone(), storage.clone(), is_over.clone()));
     let mut load = Load::begin(&storage).await;
@@ -120,6 +124,19 @@ async fn scenario() {
 fn whatever_three_mirrors_reported_survives() {
     for seed in seeds(6) {
         assert!(passes(seed, None, scenario()), "seed {seed}");
+    }
+}
+
+#[test]
+fn so_it_does_when_ticks_carry_floors() {
+    let scenario = async || {
+        let (set, storage) = Set::start().await;
+        allow_floors(&storage).await;
+        go_through_faults(set, storage).await;
+        assert!(baton_simhost::times_reached("storage-puts-a-slow-clock-ahead") > 0);
+    };
+    for seed in seeds(6) {
+        assert!(passes(seed, None, async move { scenario().await }), "seed {seed}");
     }
 }
 

@@ -9,7 +9,8 @@ use futures::future::{join, join_all};
 
 use crate::load::{Load, passes};
 use crate::rig::{
-    BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, next_view, page, pause, states,
+    BLOCK_SIZE, Rig, Set, admit, allow_floors, flush_staging, in_sync, next_view, page, pause,
+    states,
 };
 
 /// Far below every timeout, so that nothing can have waited for the faulty mirror.
@@ -47,6 +48,7 @@ fn nobody_waits_for_one_mirror_that_is_dead_frozen_cut_off_or_slow() {
 fn a_slow_mirror_costs_a_tick_no_second_round_trip() {
     baton_simhost::run(1, async {
         let (Set([a, b, slow]), storage) = Set::start().await;
+        allow_floors(&storage).await;
         let sessions = [admit(&storage).await, admit(&storage).await, admit(&storage).await];
         // The two others then see the sessions' ticks in different orders.
         for (rig, delay) in [(a, (1000, 1900)), (b, (1000, 1900)), (slow, (50_000, 50_000))] {

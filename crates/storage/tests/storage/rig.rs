@@ -203,6 +203,11 @@ pub async fn install(storage: &Storage, change: impl FnOnce(&mut View)) {
     assert_eq!(storage.swap_view(next, &[]).await, Ok(Swap::Installed));
 }
 
+/// A database of these tests is at level 1 otherwise.
+pub async fn allow_floors(storage: &Storage) {
+    install(storage, |view| view.level = baton_model::Level::FOURTH).await;
+}
+
 pub async fn admit(storage: &Storage) -> Session {
     install(storage, |view| add_member(view, 0)).await;
     storage.session(storage.roster().view.last_life)

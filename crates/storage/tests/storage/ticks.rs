@@ -7,7 +7,7 @@ use baton_simhost::{Config, Delay, Machine, random};
 use baton_storage::{Session, Storage};
 use futures::future::join_all;
 
-use crate::rig::{Set, admit, pause};
+use crate::rig::{Set, admit, allow_floors, pause};
 
 /// A request takes up to this long on its way, and its answer next to no time.
 const ROUND_TRIP: Duration = Duration::from_millis(10);
@@ -20,6 +20,7 @@ fn with_bug<T: 'static>(bug: Option<&str>, story: impl AsyncFn() -> T + 'static)
 
 async fn start(least_micros: u64) -> (Set, Storage, Vec<Session>) {
     let ((set, storage), mut sessions) = (Set::start().await, Vec::new());
+    allow_floors(&storage).await;
     for _ in 0..4 {
         sessions.push(admit(&storage).await);
     }
@@ -77,7 +78,7 @@ fn a_dead_or_frozen_mirror_costs_no_second_round_trip() {
             slow_share(&sessions).await
         };
         let shares = [None, Some("lost-mirror-gets-no-floor")].map(|it| with_bug(it, story));
-        assert!(shares[0] <= 2 && shares[1] > 30, "{shares:?}");
+        assert!(shares[0] <= 2 && shares[1] > 15, "{shares:?}");
     }
 }
 

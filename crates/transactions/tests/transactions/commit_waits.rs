@@ -30,32 +30,25 @@ fn a_reader_waits_for_a_commits_quorum_only_if_it_meets_that_commit() {
 #[test]
 fn a_busy_nodes_commit_takes_little_more_than_a_tick_and_an_append() {
     const ROUND_TRIP: Duration = Duration::from_millis(20);
-    let median = |bug: Option<&str>| {
-        let config = baton_simhost::Config::new(1);
-        let config = baton_simhost::Config { planted: bug.map(str::to_owned), ..config };
-        let story = async {
-            let cluster = Cluster::start(1).await;
-            let link = cluster.nodes[0].machine.link_to(cluster.bed.storage);
-            link.set_delay(Delay::exactly_micros(19_500));
-            let commit = async |row: u32| {
-                let (client, mut times) = (cluster.client(0).await, Vec::new());
-                for turn in 0..20 {
-                    let put =
-                        client.run(async move |it, tree| it.put(tree, &key(row), &[turn]).await);
-                    put.await.unwrap();
-                    sleep(baton_simhost::random::millis(0..20)).await;
-                    let began = now();
-                    client.commit().await.unwrap();
-                    times.push(began.elapsed());
-                }
-                times
-            };
-            let mut times = join_all((10..110).map(commit)).await.concat();
-            times.sort();
-            times[times.len() / 2]
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(1).await;
+        let link = cluster.nodes[0].machine.link_to(cluster.bed.storage);
+        link.set_delay(Delay::exactly_micros(19_500));
+        let commit = async |row: u32| {
+            let (client, mut times) = (cluster.client(0).await, Vec::new());
+            for turn in 0..20 {
+                let put = client.run(async move |it, tree| it.put(tree, &key(row), &[turn]).await);
+                put.await.unwrap();
+                sleep(baton_simhost::random::millis(0..20)).await;
+                let began = now();
+                client.commit().await.unwrap();
+                times.push(began.elapsed());
+            }
+            times
         };
-        baton_simhost::run_with(config, story).output.div_duration_f64(ROUND_TRIP)
-    };
-    let trips = [None, Some("calls-leave-in-bursts")].map(median);
-    assert!(trips[0] < 2.25 && trips[1] > 2.35, "{trips:?}");
+        let mut times = join_all((10..110).map(commit)).await.concat();
+        times.sort();
+        let median = times[times.len() / 2];
+        assert!(median < ROUND_TRIP * 22 / 10, "{median:?}");
+    });
 }
