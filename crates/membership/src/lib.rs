@@ -12,6 +12,7 @@ mod life;
 mod link;
 mod membership;
 mod operator;
+mod outsiders;
 mod pace;
 mod peers;
 mod port;

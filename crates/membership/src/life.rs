@@ -101,6 +101,10 @@ impl Life {
         })
     }
 
+    pub(crate) fn control(&self) -> &Storage {
+        &self.control
+    }
+
     pub fn id(&self) -> LifeId {
         self.member.life
     }

@@ -231,8 +231,7 @@ impl NodeState {
 
     fn adopt(&self, view: &Arc<View>) {
         self.asked.give_up_on_fenced(view);
-        let others = view.lives().filter(|&life| life != self.id).collect();
-        self.pipeline.tell(|queue| queue.quorum.adopt(others));
+        self.pipeline.count_nodes();
         self.drop_the_dead_from_lines(view);
         self.sequences.ordered.adopt(view);
         self.notifications.view_changed();
@@ -351,6 +350,9 @@ impl Database {
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.stock_annex().await);
         node.keep_running(async |node| node.pipeline.run(node).await);
+        node.keep_running(async |node| {
+            node.life.watch_outsiders(|| node.pipeline.count_nodes()).await
+        });
         node.keep_running(async |node| node.pipeline.finish_commits(&node.writers).await);
         node.keep_running(async |node| node.place_leaves().await);
         node.keep_running(async |node| node.keep_borders().await);

@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
 use baton_host::Instant;
-use baton_model::{HashSet, LifeId, Timestamp};
+use baton_model::{HashSet, LifeId, NodeId, Timestamp};
 use baton_storage::Spacing;
 use baton_storage::ticks::{self, Tally};
 
@@ -100,6 +100,8 @@ struct Tick {
 #[derive(Clone, Copy, Default, Hash)]
 struct Setting {
     peers: u32,
+    /// This node is outside the view, unless the next one has it.
+    outsider: Option<u32>,
     /// This member answers only for the first commit.
     silent: Option<u32>,
     /// The other members of a view that may come.
@@ -164,8 +166,11 @@ impl World {
         world
     }
 
-    fn adopt(&mut self, peers: Vec<u32>) {
-        self.queue.quorum.adopt(peers.iter().copied().map(LifeId).collect());
+    fn adopt(&mut self, mut peers: Vec<u32>) {
+        self.setting.outsider.take_if(|it| peers.contains(it));
+        let outsiders = Vec::from_iter(self.setting.outsider.map(|it| NodeId(it as u16)));
+        self.queue.quorum.adopt(peers.iter().copied().map(LifeId).collect(), outsiders);
+        peers.extend(self.setting.outsider);
         self.questions.retain(|(to, ..)| peers.contains(to));
         (self.peers, self.asleep) = (peers, None);
     }
@@ -274,17 +279,20 @@ impl World {
                 let call = self.call();
                 self.ticks.push(Tick { call, round, count, reading: None });
             }
-            // The driver sends all that are due before it waits, so nothing is gained by pausing here.
-            Step::Ask(to, ticket) => {
-                self.questions.push((to.0, ticket, self.commits.len()));
-                self.questions.sort_by_key(|&(to, ..)| to);
-                return self.drive();
-            }
+            Step::Ask(to, ticket) => return self.ask(to.0, ticket),
+            Step::Probe(to, ticket) => return self.ask(to.0.into(), ticket),
             Step::Serve(waiters, ticks) => return self.serve(&waiters, ticks),
             Step::Record(last) => return self.record(last),
             Step::Wait(until) => self.asleep = Some(until),
         }
         Ok(())
+    }
+
+    /// The driver sends all that are due before it waits, so nothing is gained by pausing here.
+    fn ask(&mut self, to: u32, ticket: Ticket) -> Verdict {
+        self.questions.push((to, ticket, self.commits.len()));
+        self.questions.sort_by_key(|&(to, ..)| to);
+        self.drive()
     }
 
     fn serve(&mut self, waiters: &[usize], mut ticks: baton_storage::Ticks) -> Verdict {
@@ -360,6 +368,7 @@ impl World {
     fn answer(&mut self, index: usize) -> Verdict {
         let (from, ticket, queued) = self.questions.remove(index);
         self.queue.quorum.hear(LifeId(from), ticket);
+        self.queue.quorum.probed(NodeId(from as u16), ticket, true);
         let waiting = self.commits[..queued].iter_mut().filter(|commit| !commit.is_recorded);
         waiting.for_each(|commit| commit.heard |= 1 << from);
         self.asleep = None;
@@ -479,6 +488,7 @@ type Case = (Setting, &'static [&'static [Op]]);
 
 const ALONE: Setting = Setting {
     peers: 0,
+    outsider: None,
     silent: None,
     next_view: None,
     may_end: false,
@@ -502,6 +512,10 @@ const SILENCE: Case = (Setting { peers: 4, silent: Some(1), ..ALONE }, &[TWICE])
 const DEATH: Case = (Setting { next_view: Some(&[2, 3]), ..OF_THREE }, &[&[Commit], &[Commit]]);
 const GROWTH: Case = (Setting { next_view: Some(&[1, 2, 3, 4]), ..OF_THREE }, &[TWICE]);
 const ENDING: Case = (Setting { may_end: true, ..OF_THREE }, &[&[Commit], &[Commit]]);
+const JOINER: Case = (
+    Setting { peers: 1, outsider: Some(2), silent: Some(1), next_view: Some(&[1, 2]), ..ALONE },
+    &[TWICE],
+);
 const OVERTAKING: Case =
     (Setting { pauses: 3, ..ALONE }, &[&[Commit], &[Snapshot], &[Commit], &[Certify]]);
 const CUT_OFF: Case = (
@@ -512,7 +526,7 @@ const CUT_OFF: Case = (
 #[test]
 fn every_interleaving_keeps_the_rules() {
     let cases = [READERS, TAGS, EXCHANGES, WAITS, ORDER, QUORUM, SILENCE, DEATH, GROWTH, ENDING];
-    for case in cases.iter().chain(&[OVERTAKING, CUT_OFF]) {
+    for case in cases.iter().chain(&[JOINER, OVERTAKING, CUT_OFF]) {
         let states = explore(case, None).unwrap();
         println!("{states} states");
         assert!(states > 100);
@@ -524,6 +538,7 @@ fn each_planted_bug_breaks_its_rule() {
     for (bug, case, property) in [
         ("rule-4-minority-commits", QUORUM, "rule 4"),
         ("rule-4-old-answer-counts", QUORUM, "rule 4"),
+        ("rule-4-commits-count-only-members", JOINER, "rule 4"),
         ("rule-4-silence-is-waited-out", SILENCE, "nobody waits"),
         ("rule-5-unknown-commit-called-aborted", ENDING, "rule 5"),
         ("rule-5-commit-is-recorded-after-its-abort", ENDING, "rule 5"),

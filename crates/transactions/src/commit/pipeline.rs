@@ -106,6 +106,15 @@ impl Pipeline {
         result
     }
 
+    /// Call it when the view has changed, or who asks to join.
+    pub fn count_nodes(&self) {
+        self.tell(|queue| {
+            let view = self.life.view();
+            let others = view.lives().filter(|&life| life != self.life.id()).collect();
+            queue.quorum.adopt(others, self.life.outsiders(&view));
+        });
+    }
+
     /// For a change that may start a round, or let replies go.
     fn advance<T>(&self, change: impl FnOnce(&mut Queue<Waiters>) -> T) -> T {
         let State { queue, replies, .. } = &mut *self.state.lock();
@@ -276,7 +285,7 @@ impl Pipeline {
     }
 
     /// Does what the queue says, until the life ends.
-    pub async fn run(&self, node: &NodeState) -> Result<()> {
+    pub async fn run(&self, node: &Arc<NodeState>) -> Result<()> {
         let (mut recorder, mut ticker) = (Recorder::new(node), self.life.storage().ticker());
         let mut rounds = VecDeque::new();
         // The commits that have been served, and not yet recorded.
@@ -292,6 +301,13 @@ impl Pipeline {
                 Step::Ask(to, ticket) => {
                     node.tell_at_once(to, &Message::Question(ticket.0, Question::HasView))
                 }
+                Step::Probe(to, ticket) => self.life.spawn({
+                    let node = node.clone();
+                    async move {
+                        let answers = node.life.outsider_answers(to).await;
+                        node.pipeline.tell(|queue| queue.quorum.probed(to, ticket, answers));
+                    }
+                }),
                 Step::Serve(waiters, ticks) => served.extend(self.serve(waiters, ticks)),
                 Step::Record(last) => {
                     let later = served.split_off(served.partition_point(|it| it.ticket <= last));

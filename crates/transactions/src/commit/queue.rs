@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
-use baton_model::{LifeId, Timestamp};
+use baton_model::{LifeId, NodeId, Timestamp};
 use baton_storage::{Spacing, Ticks};
 
 use crate::commit::quorum::Quorum;
@@ -53,6 +53,8 @@ pub enum Step<W> {
     Tick(Round, u32),
     /// Ask this member, and give its answer to [`Quorum::hear`].
     Ask(LifeId, Ticket),
+    /// Connect to this node, and tell [`Quorum::probed`].
+    Probe(NodeId, Ticket),
     /// Give the commits their timestamps and keep them, and only then hand out the other timestamps.
     Serve(W, Ticks),
     /// Call [`Queue::record`], and append the commits that have been kept, up to this one.

@@ -1,6 +1,7 @@
 //! A minority of the nodes commits nothing, from the moment at which it is cut off.
 
 use baton_host::{now, sleep};
+use baton_simhost::Machine;
 use baton_transactions::Isolation::{ReadCommitted, Serializable};
 use baton_transactions::*;
 
@@ -36,6 +37,53 @@ fn a_node_that_has_just_been_cut_off_commits_nothing() {
 fn nor_do_two_of_five_that_still_hear_each_other() {
     baton_simhost::run(1, async {
         is_refused_at_once(Cluster::start(5).await, 2, ReadCommitted).await;
+    });
+}
+
+/// The fifth node has no link to the fourth, and so asks to join in vain.
+async fn four_members_and_an_outsider() -> (Cluster, Machine) {
+    let cluster = Cluster::start(4).await;
+    let (outsider, storage) = (Machine::new("outsider"), cluster.bed.storage_address());
+    outsider.link_to(cluster.nodes[3].machine).cut_both_ways();
+    outsider.start(1, async move {
+        let peer = outsider.address(7000).to_string();
+        baton_testbed::membership(5, &storage, &peer).await.join().await;
+        unreachable!("it can't reach all members");
+    });
+    sleep(millis(500)).await;
+    (cluster, outsider)
+}
+
+#[test]
+fn nor_do_two_of_five_if_one_of_the_others_is_not_a_member() {
+    let commit = |bug: Option<&str>| {
+        let config = baton_simhost::Config::new(1);
+        let config = baton_simhost::Config { planted: bug.map(str::to_owned), ..config };
+        let story = async {
+            let (cluster, outsider) = four_members_and_an_outsider().await;
+            let client = cluster.client(0).await;
+            assert_eq!(client.set(1, 11).await, WRITTEN);
+            cut_off_first(&cluster, 2);
+            cluster.nodes[..2].iter().for_each(|it| it.machine.link_to(outsider).cut_both_ways());
+            client.commit().await
+        };
+        baton_simhost::run_with(config, story).output
+    };
+    assert_eq!(commit(None), Err(Error::Evicted.into()));
+    assert_eq!(commit(Some("rule-4-commits-count-only-members")), Ok(()));
+}
+
+#[test]
+fn two_members_of_four_go_on_with_a_node_that_asks_to_join() {
+    baton_simhost::run(1, async {
+        let (cluster, _outsider) = four_members_and_an_outsider().await;
+        let client = cluster.client(0).await;
+        assert_eq!(client.set(1, 11).await, WRITTEN);
+        sleep(millis(10)).await;
+        cut_off_first(&cluster, 2);
+        let began = now();
+        client.commit().await.unwrap();
+        assert!(began.elapsed() < millis(20), "{:?}", began.elapsed());
     });
 }
 

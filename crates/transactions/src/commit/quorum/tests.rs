@@ -21,7 +21,7 @@ impl Cluster {
         let (quorum, now, answers, silent, last, questions) = Default::default();
         let round_trip = Duration::from_micros(round_trip_micros);
         let mut cluster = Self { quorum, now, round_trip, answers, silent, last, questions };
-        cluster.quorum.adopt((1..16).map(LifeId).collect());
+        cluster.quorum.adopt((1..16).map(LifeId).collect(), Vec::new());
         (0..COMMITS).for_each(|_| _ = cluster.commit());
         Self { questions: 0, ..cluster }
     }
@@ -77,7 +77,7 @@ fn members_that_fall_silent_one_by_one_hold_no_commit_up_on_slow_links() {
         with_bug(bug, || {
             let mut cluster = Cluster::new(4000);
             let waits = (0..7).map(|_| {
-                cluster.silent.push(cluster.quorum.peers[0].life);
+                cluster.silent.push(cluster.quorum.peers[0].id);
                 (0..10).map(|_| cluster.commit()).max()
             });
             waits.max().flatten().unwrap()
