@@ -250,7 +250,6 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [`baton finalize` overwrote right generated values](bugs/finalize-overwrites-generated-values.md)
 - [`baton check` misses shifted functions beside a generated column](bugs/check-misses-shifted-functions.md)
 - [A change between `char`, `varchar` and `text` changed how a check treated spaces](bugs/retype-changes-padding.md)
-- [A minority commits for a moment if the partition comes link by link](bugs/minority-commits-after-a-gradual-cut.md)
 - [A slot's creation or drop reports an error, and has happened](bugs/failed-slot-creation-leaves-a-slot.md)
 - [The audit log has no replication commands](bugs/audit-misses-replication-commands.md)
 - [A vanished client keeps its locks if bytes to it are unacknowledged](bugs/vanished-client-keeps-its-locks.md)

@@ -6,8 +6,10 @@
 
 **How it showed:** Of five running nodes, one was evicted because a single link was cut, and kept asking to join. Two of the rest were then cut off from the other three. In the 0.2 s before their eviction they acknowledged 40 to 140 commits that had been sent after the cut, against guarantee 6. With all links cut at once they acknowledged none. No such commit was seen to be lost.
 
-**Cause:** Read, and not proved by a patch. `Quorum::needed` in `crates/transactions/src/commit/quorum.rs` is content with half of the view, and two are half of four. Rule 4's electorate counts the joiner too.
+**Cause:** `Quorum::needed` in `crates/transactions/src/commit/quorum.rs` was content with half of the view, and two are half of four. Rule 4's electorate counts the joiner too.
 
-**Fix:** Open, and not yet tried. The quorum should be half of that electorate, with joiners answering. Asking for more members alone would stop a view that has too few.
+**Fix:** A commit needs half of that electorate. A joiner answers by taking a new connection to its peer port, which needs no new message. Only a commit that the members' answers don't settle tries that.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it needs root and network namespaces, and the commits must fall within those 0.2 s.
+**Test:** `nor_do_two_of_five_if_one_of_the_others_is_not_a_member` and `commit/exhaustive.rs` fail with the planted bug `rule-4-commits-count-only-members`. `two_members_of_four_go_on_with_a_node_that_asks_to_join` checks the other side.
+
+**Cost:** While a node asks to join, a commit may ask one more member. If the members that answer are too few, each batch waits for a handshake with a joiner.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::record::{Append, Change};
 
-/// Further appends are [spaced](Spacing), and grow meanwhile.
+/// Further appends are [spaced](Spacing), and grow meanwhile. Under a pace, all are.
 const UNSPACED: usize = 3;
 /// A buffer this large is sent even if nobody waits.
 const FULL_BUFFER: usize = 256 << 10;
@@ -128,7 +128,7 @@ impl Log {
     fn may_send(&self, state: &mut State) -> bool {
         if state.wanted <= state.sent || state.fenced {
             return false;
-        } else if state.in_flight < UNSPACED {
+        } else if state.in_flight < UNSPACED && !state.spacing.is_paced() {
             return true;
         }
         let Err(due) = state.spacing.allows(state.in_flight, baton_host::now()) else {
@@ -162,7 +162,7 @@ impl Log {
 
     fn appended(&self, end: Lsn, sent: Instant, result: Result<(), Error>) {
         let mut state = self.0.state.lock();
-        state.spacing.answered(sent.elapsed());
+        state.spacing.answered(sent.elapsed(), self.0.storage.pace().get());
         state.in_flight -= 1;
         match result {
             // Storage makes a log durable in order, so this speaks for the earlier appends too.

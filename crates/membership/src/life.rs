@@ -244,11 +244,6 @@ impl Life {
         }
     }
 
-    /// Keeps what has been sent to this life from waiting for the pace.
-    pub fn hurry(&self, to: LifeId) {
-        self.circle.read().links.get(&to).inspect(|link| link.hurry());
-    }
-
     /// Whether no other member is likely to want its blocks, or to have much to say to it.
     pub fn is_alone(&self) -> bool {
         self.has_all_work.load(Ordering::Relaxed) || self.circle.read().view.members.len() == 1

@@ -104,10 +104,6 @@ impl Link {
         if unacked.bytes() > BACKLOG_LIMIT { Err(Overflow) } else { Ok(()) }
     }
 
-    pub fn hurry(&self) {
-        self.outgoing.lock().sender.iter().for_each(Sender::hurry);
-    }
-
     pub async fn drained(&self) {
         let is_drained = || self.outgoing.lock().unacked.bytes() <= WINDOW || *self.is_cut.lock();
         baton_host::until_true(&self.acknowledged, is_drained).await;

@@ -157,12 +157,6 @@ impl NodeState {
         self.life.send(to, Channel::Transactions, message);
     }
 
-    /// For the quorum's questions and answers, which a whole batch waits for.
-    pub fn tell_at_once(&self, to: LifeId, message: &Message) {
-        self.tell(to, message);
-        self.life.hurry(to);
-    }
-
     /// Asks any life, this one included. `None` if it has been fenced.
     pub async fn ask(&self, to: LifeId, question: Question) -> Result<Option<Answer>> {
         if to == self.id {
@@ -245,9 +239,6 @@ impl NodeState {
 
     pub fn receive(self: &Arc<Self>, from: LifeId, bytes: &[u8]) {
         match baton_wire::decode(bytes) {
-            Ok(Message::Question(id, Question::HasView)) => {
-                self.tell_at_once(from, &Message::Answer(id, Ok(Answer::Done)));
-            }
             Ok(Message::Question(id, question)) => {
                 let node = self.clone();
                 self.life.spawn(async move {

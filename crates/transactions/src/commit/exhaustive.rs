@@ -9,7 +9,6 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash, Hasher};
-use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{HashSet, LifeId, NodeId, Timestamp};
@@ -360,7 +359,7 @@ impl World {
             return Ok(());
         };
         self.ticks.remove(index);
-        self.queue.ticked(round, ticks_from(reading, count), Duration::ZERO);
+        self.queue.ticked(round, ticks_from(reading, count));
         (self.answered, self.asleep) = (self.answered.max(call + 1), None);
         Ok(())
     }

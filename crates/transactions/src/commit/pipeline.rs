@@ -299,7 +299,7 @@ impl Pipeline {
                     rounds.push_back((round, now));
                 }
                 Step::Ask(to, ticket) => {
-                    node.tell_at_once(to, &Message::Question(ticket.0, Question::HasView))
+                    node.tell(to, &Message::Question(ticket.0, Question::HasView))
                 }
                 Step::Probe(to, ticket) => self.life.spawn({
                     let node = node.clone();
@@ -318,7 +318,11 @@ impl Pipeline {
                         let (round, sent) = rounds.pop_front().expect("it was asked for");
                         let ticks = ticks.map_err(|_| Error::Evicted)?;
                         ticks.highest().inspect(|&highest| self.cache.hear_of(highest));
-                        self.advance(|queue| queue.ticked(round, ticks, sent.elapsed()));
+                        let pace = self.life.storage().pace().get();
+                        self.advance(|queue| {
+                            queue.spacing.answered(sent.elapsed(), pace);
+                            queue.ticked(round, ticks);
+                        });
                     }
                     () = self.work.notified().fuse() => {}
                     () = until.map_or(Fuse::terminated(), |at| baton_host::sleep_until(at).fuse()) => {}

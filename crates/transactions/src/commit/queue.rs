@@ -5,7 +5,6 @@
 //! local waiters as soon as it is queued (rule 18). A hot row thus changes many times per flush.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::{LifeId, NodeId, Timestamp};
@@ -116,7 +115,7 @@ pub struct Queue<W> {
     under_way: VecDeque<Batch<W>>,
     /// How many of those have been served.
     served: usize,
-    spacing: Spacing,
+    pub spacing: Spacing,
     /// The lowest commit timestamp and the last commit of each batch that is flushing.
     flushing: VecDeque<(Timestamp, Ticket)>,
     pub quorum: Quorum,
@@ -199,11 +198,9 @@ impl<W: Company> Queue<W> {
         step
     }
 
-    /// Storage has answered this round, which took so long.
-    pub fn ticked(&mut self, round: Round, ticks: Ticks, took: Duration) {
+    pub fn ticked(&mut self, round: Round, ticks: Ticks) {
         self.latest = self.latest.max(ticks.highest().expect("some were asked for"));
         self.answered = self.answered.max(round);
-        self.spacing.answered(took);
         // Its batch may have gone on to a second tick.
         if let Some(batch) = self.under_way.iter_mut().find(|batch| batch.round == round) {
             batch.phase = Phase::Ticked(ticks);
