@@ -77,6 +77,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [What a dead node leaves behind](vacuum.md)
 - [Costs that grew too fast](growing-costs.md)
 - [The commit as a state machine](commit-machine.md)
+- [A commit in one tick and one append](second-ticks.md)
 - [A patient quorum](patient-quorum.md)
 - [One time for the cluster](cluster-time.md)
 - [One batch and one driver](one-batch.md)
