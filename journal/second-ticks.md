@@ -48,6 +48,8 @@ A node took a second tick for one batch in some thousands with two ticks out, an
 
 The one second tick and the unpaced connections had no knob. They are the rest of the gain, and the former must be most of it: unpacing alone had changed a p50 of 87 to 84.
 
+The settings that were kept then ran in one program with the release's other changes for speed. Its p50 at 40,000 a second was 38 ms, beside the skeleton's 25. In its stretch with a mirror down the p50 was 31 ms, against 32 with all three.
+
 ## What was tried and left out
 
 **Unpaced questions for the quorum.** They cut a commit's wait for its quorum from 2.0 to 0.5 ms at 40,000 a second, and from 6 to 2 flat out. The rate flat out rose in one pair, from 119,000 to 131,000, and fell in the other, from 126,000 to 120,000.

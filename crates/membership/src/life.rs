@@ -24,6 +24,7 @@ use tokio::sync::{Notify, watch};
 use crate::EndReason;
 use crate::link::{Keeper, Link};
 use crate::membership::Shared;
+use crate::outsiders::Echoes;
 use crate::pace::{CONGESTED, Congestion};
 use crate::protocol::Event;
 
@@ -63,6 +64,7 @@ pub struct Life {
     database: u64,
     circle: RwLock<Circle>,
     congestion: Mutex<Congestion>,
+    pub(crate) echoes: Echoes,
     has_queue: AtomicBool,
     /// The last view whose handlers have run.
     adopted: watch::Sender<ViewNumber>,
@@ -90,6 +92,7 @@ impl Life {
             database: storage.database(),
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
             congestion: Mutex::default(),
+            echoes: Echoes::default(),
             has_queue: false.into(),
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),

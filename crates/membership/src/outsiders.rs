@@ -1,13 +1,19 @@
 //! The nodes that count for rule 4, and have no member in a life's view.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::{NodeId, View};
-use baton_storage::Roster;
+use baton_host::{planted, rare, timeout};
+use baton_model::{Level, Levels, NodeId, View};
+use baton_storage::{Roster, peer_protocol};
+use baton_wire::{Receiver, Sender};
 use futures::future::select_ok;
+use parking_lot::Mutex;
 
 use crate::Life;
-use crate::port::probe;
+use crate::port::Purpose;
+
+/// The connections to outsiders that give echoes, and owe none.
+pub(crate) type Echoes = Mutex<BTreeMap<NodeId, (Sender, Receiver)>>;
 
 /// Each with its address. A joiner that storage has admitted stays one until the life has adopted that view.
 fn listed(roster: &Roster) -> impl Iterator<Item = (NodeId, &str)> {
@@ -26,26 +32,50 @@ impl Life {
     pub async fn watch_outsiders<T>(&self, changed: impl Fn()) -> T {
         let mut roster = self.control().roster();
         loop {
+            self.echoes.lock().retain(|&node, _| roster.joiners.iter().any(|it| it.node == node));
             changed();
             roster = self.control().watch(&roster).await;
         }
     }
 
-    /// Waits until a connection to the node has been made, which was begun after this call. False if the node
-    /// is no outsider any more.
+    /// Waits for the node's answer to something that is sent after this call. False if it is no outsider any more.
     pub async fn outsider_answers(&self, node: NodeId) -> bool {
-        let config = &self.shared().config;
+        let timing = self.shared().config.timing;
+        if timeout(timing.silence, self.echo(node)).await == Ok(true) {
+            return true;
+        }
         while self.outsiders(&self.view()).contains(&node) {
-            let roster = self.control().roster();
-            let addresses = listed(&roster).filter(|it| it.0 == node);
-            let probes = Vec::from_iter(addresses.map(|(_, peer)| {
-                Box::pin(async move { probe(peer, config).await.then_some(()).ok_or(()) })
-            }));
-            if !probes.is_empty() && select_ok(probes).await.is_ok() {
+            if timeout(timing.give_up(), self.dial(node)).await == Ok(true) {
                 return true;
             }
-            baton_host::sleep(config.timing.beat()).await;
+            baton_host::sleep(timing.beat()).await;
         }
         false
+    }
+
+    async fn echo(&self, node: NodeId) -> bool {
+        let Some((sender, mut receiver)) = self.echoes.lock().remove(&node) else { return false };
+        sender.send(&0u8);
+        let has_answered = receiver.recv::<u8>().await.is_ok();
+        self.echoes.lock().extend(has_answered.then_some((node, (sender, receiver))));
+        has_answered
+    }
+
+    /// The handshake is an answer too.
+    async fn dial(&self, node: NodeId) -> bool {
+        rare!("membership-dials-an-outsider");
+        let (roster, secret) = (self.control().roster(), &self.shared().config.secret);
+        let connect =
+            |(_, peer)| Box::pin(baton_wire::connect(peer, secret, peer_protocol(Levels::ours())));
+        let calls = Vec::from_iter(listed(&roster).filter(|it| it.0 == node).map(connect));
+        if calls.is_empty() {
+            return false;
+        }
+        let Ok(((sender, receiver), _)) = select_ok(calls).await else { return false };
+        if receiver.levels.newest >= Level::FOURTH && !planted!("outsiders-are-dialled-each-time") {
+            sender.send(&Purpose::Echo);
+            self.echoes.lock().insert(node, (sender, receiver));
+        }
+        true
     }
 }

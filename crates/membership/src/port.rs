@@ -1,6 +1,7 @@
 //! The TCP side of a node's peer port. After the handshake, a caller says what it has come for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_model::{Levels, LifeId, View};
@@ -22,7 +23,12 @@ pub(crate) enum Purpose {
     Operator(Fingerprint),
     /// Answered by the addresses of the mirrors.
     FindStorage,
+    /// Each message is sent back. It is asked only of a node that supports level 4.
+    Echo,
 }
+
+/// A caller that has wanted no echo for so long must call again.
+const ECHOES_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) async fn call(
     peer: &str,
@@ -97,6 +103,11 @@ async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Resu
             // The caller closes the connection once it has read the answer.
             let _ = receiver.recv::<()>().await;
         }
+        Purpose::Echo => baton_host::spawn(async move {
+            while let Ok(Ok(word)) = baton_host::timeout(ECHOES_FOR, receiver.recv::<u8>()).await {
+                sender.send(&word);
+            }
+        }),
         Purpose::Link { from: (from, their_token), to: (to, token), received } => {
             let mut views = shared.view.subscribe();
             let is_listed =

@@ -131,6 +131,8 @@ fn a_mirror_that_has_not_heard_of_its_floor_takes_no_tick_back() {
                 rigs[1 - next_to_go].restart();
                 pause(1000).await;
             }
+            // The ticks that were on their way would tell it.
+            link.reset_connections();
             baton_simhost::heal_network();
             let newcomer = admit(&storage).await;
             rigs[next_to_go].machine.kill();

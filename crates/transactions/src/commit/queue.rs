@@ -52,7 +52,7 @@ pub enum Step<W> {
     Tick(Round, u32),
     /// Ask this member, and give its answer to [`Quorum::hear`].
     Ask(LifeId, Ticket),
-    /// Connect to this node, and tell [`Quorum::probed`].
+    /// Ask this outsider, and tell [`Quorum::probed`].
     Probe(NodeId, Ticket),
     /// Give the commits their timestamps and keep them, and only then hand out the other timestamps.
     Serve(W, Ticks),

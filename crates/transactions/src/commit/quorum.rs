@@ -4,8 +4,8 @@
 //! of the nodes must have answered a question that was sent after it was queued. This node counts as one of
 //! them. A question names the last commit that it stands for, and so its answer counts for all up to that.
 //!
-//! The nodes are those that decide on a view, so they include the *outsiders*, which ask to join. One of those
-//! answers by taking a new connection. That is slow, and is tried only when the members' answers don't suffice.
+//! The nodes are those that decide on a view, so they include the *outsiders*, which ask to join. Those have
+//! no link, and are asked only when the members' answers don't suffice.
 
 use std::time::Duration;
 

@@ -75,16 +75,25 @@ fn nor_do_two_of_five_if_one_of_the_others_is_not_a_member() {
 
 #[test]
 fn two_members_of_four_go_on_with_a_node_that_asks_to_join() {
-    baton_simhost::run(1, async {
-        let (cluster, _outsider) = four_members_and_an_outsider().await;
-        let client = cluster.client(0).await;
-        assert_eq!(client.set(1, 11).await, WRITTEN);
-        sleep(millis(10)).await;
-        cut_off_first(&cluster, 2);
-        let began = now();
-        client.commit().await.unwrap();
-        assert!(began.elapsed() < millis(20), "{:?}", began.elapsed());
-    });
+    let dials = |bug: Option<&str>| {
+        let config = baton_simhost::Config::new(1);
+        let config = baton_simhost::Config { planted: bug.map(str::to_owned), ..config };
+        let story = async {
+            let (cluster, _outsider) = four_members_and_an_outsider().await;
+            let client = cluster.client(0).await;
+            for turn in 0..5 {
+                assert_eq!(client.set(1, turn).await, WRITTEN);
+                sleep(millis(10)).await;
+                cut_off_first(&cluster, 2);
+                let began = now();
+                client.commit().await.unwrap();
+                assert!(began.elapsed() < millis(20), "{:?}", began.elapsed());
+            }
+            baton_simhost::times_reached("membership-dials-an-outsider")
+        };
+        baton_simhost::run_with(config, story).output
+    };
+    assert_eq!([None, Some("outsiders-are-dialled-each-time")].map(dials), [1, 5]);
 }
 
 #[test]
