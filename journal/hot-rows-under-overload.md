@@ -26,7 +26,7 @@ Three things keep an addition's cost from growing with the crowd. A digest of ea
 
 ## What each change gains by itself
 
-**Sheets,** on 3ea2afb2 with nothing else. Each figure is one run.
+**Sheets,** on 3ea2afb2 with nothing else unless a row says so. Each figure is one run. The simulated ones differ only in whether a sheet may be written.
 
 | Load | Without | With |
 | --- | --- | --- |
@@ -34,6 +34,8 @@ Three things keep an addition's cost from growing with the crowd. A digest of ea
 | The same, offered 8,000 | Held, with a p50 of 47 ms (the same) | Held, with a p50 of 53 ms |
 | Three nodes on four busy cores, round trips of 41 ms, `--hot-account`, 600 connections | 1,496 a second | 1,389 |
 | The same, with 2,400 | 978 | **2,702** |
+| One node, `--hot-account --stepwise --reservable`, 800 connections (with 826caf86) | 1,492 | 1,699 |
+| The same, with 3,000 | 994 | **3,221** |
 | Simulated, with round trips of 7 ms: 300 clients whose fee comes first | 2,864 | 2,864 |
 | Then 1,200 | 3,114 | **13,360** |
 | Then 300 again | 3,324 | 3,840 |
@@ -67,6 +69,7 @@ Those last three were measured only together.
 
 - **The home's pin.** A later run, with the faster commit and a publication left over, was offered 30,000 and served only 23,216. It made about 29,000 for six seconds, but 4,000 to 12,000 in its first three and its last four, and waits reached 15 s. So more load can still mean less work. That run had 826caf86, whose posts parse the cell three times.
   By reading, and not traced: the posts of all six workers take turns at one pin, the others spin meanwhile, and each turn scans the block's whole list of waiters, which then has thousands.
+  A change that lets only 256 of a row's posts queue for the leaf was written, but neither tested nor measured, and so not kept. The full cure is to admit all waiting posts under one pin, with one parse.
 - **The home's processor.** In the first run, the busiest node's workers were at work for 4.2 of their 6 cores, against 1.7 in the median, and a transaction waited 25 ms for answers. Each addition is three messages, a task and a logged change there. Senders could put the posts and the endings of one turn into one message, and the home make them under one pin.
 - **A post follows its pipeline's fetches,** and the next post follows it. Each takes two round trips.
 - **A reader of a row with sheets** needs two or three more fetches in turn, and asks about every open addition.
