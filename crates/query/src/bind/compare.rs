@@ -1,5 +1,6 @@
 //! Operators, and the comparisons that are built from them: rows, IN, ANY, ALL, BETWEEN and LIKE.
 
+use baton_catalog::Declared;
 use baton_model::Level;
 use baton_syntax::ast;
 use baton_values::{
@@ -117,14 +118,24 @@ impl Binder<'_, '_> {
         for part in parts(&mut values).filter(|part| part.ty != Type::Unknown) {
             let subject = Expr::new(Kind::Subject, Type::Record);
             let field = Expr::apply(Op::Field(computed.len()), vec![subject], part.ty);
-            computed.push(std::mem::replace(
-                part,
-                field.with_typmod(part.typmod).collated(part.collation),
-            ));
+            let field = field.declared_as(self.shared_type(part)?).collated(part.collation);
+            computed.push(std::mem::replace(part, field));
         }
         let (subject, body) = (self.row(computed), build(self, values)?);
-        let (ty, typmod) = (body.ty, body.typmod);
-        Ok(Expr::apply(Op::With, vec![subject, body], ty).with_typmod(typmod))
+        let declared = self.shared_type(&body)?;
+        Ok(Expr::apply(Op::With, vec![subject, body], declared.ty).declared_as(declared))
+    }
+
+    /// A domain counts as its base type among operands, but the array of a domain is a type of its own.
+    fn shared_type(&self, value: &Expr) -> Result<Declared> {
+        let array = self.array_of_domain(value)?;
+        Ok(array.unwrap_or((value.ty, value.typmod).into()))
+    }
+
+    /// The value's type, if that is the array of a domain, in a place where level 3 lost it.
+    pub(super) fn array_of_domain(&self, value: &Expr) -> Result<Option<Declared>> {
+        let array = value.declared().array_of_domain(&self.env.access().directory());
+        revised(self.env, Level::FOURTH, array, || Ok(None))
     }
 
     pub(super) fn compare_rows(

@@ -197,6 +197,15 @@ impl Binder<'_, '_> {
             (RowNumber | Rank | DenseRank, []) => Type::Int8.into(),
             (PercentRank | CumeDist, []) => Type::Float8.into(),
             (Ntile, [_]) => Type::Int4.into(),
+            (Lag | Lead, [value, _, default])
+                if baton_values::common_type(name, &[value.ty, default.ty]).is_ok()
+                    && self
+                        .array_of_domain(value)?
+                        .or(self.array_of_domain(default)?)
+                        .is_some() =>
+            {
+                self.unify(name, vec![value, default])?
+            }
             (Lag | Lead, [value, _, default]) => {
                 let ty = baton_values::common_type(name, &[value.ty, default.ty])
                     .map_err(|_| mismatch())?;

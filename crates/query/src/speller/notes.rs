@@ -219,7 +219,9 @@ impl Notes {
     }
 
     pub fn read(&mut self, bytes: Range<usize>, ty: Type, value: Value) {
-        let is_mixed = self.readings.get(&bytes.start).is_some_and(|it| it.is_mixed || it.ty != ty);
+        let is_mixed = self.readings.get(&bytes.start).is_some_and(|it| {
+            it.is_mixed || it.ty != ty || !crate::plan::identical(&it.value, &value)
+        });
         self.readings.insert(bytes.start, Reading { bytes, ty, value, domain: None, is_mixed });
     }
 }

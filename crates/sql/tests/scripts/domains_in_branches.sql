@@ -47,3 +47,27 @@ SELECT *, pg_typeof(terms), pg_typeof(prices) FROM again;
 UPDATE offer SET terms = coalesce(nullif(terms, '{}'), '{30}') RETURNING terms;
 -- => {"30 days"}
 -- => UPDATE 1
+
+-- A call or a subquery is computed once for its comparisons, and is still such an array.
+CREATE FUNCTION terms() RETURNS days[] LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT terms FROM offer); END';
+SELECT terms() IN ('{30}', '{60}'), terms() BETWEEN '{30}' AND '{60}', CASE terms() WHEN '{30}' THEN 1 WHEN '{60}' THEN 2 END;
+-- => t|t|1
+SELECT (SELECT terms FROM offer) IN ('{30}', '{60}'), coalesce(nullif(terms(), '{30}'), '{60}');
+-- => t|{"60 days"}
+
+-- The default of lag is a branch too.
+SELECT lag(prices, 1, ARRAY[2.555]) OVER (), lead(prices, 1, '{2.555}') OVER () FROM offer;
+-- => {2.56}|{2.56}
+SELECT lead(prices, 1, ARRAY[-1.0]) OVER () FROM offer;
+-- => ERROR:  23514
+
+-- In stored text too, a literal is read anew for each value that it is compared with.
+CREATE TABLE spans (terms days[], plain interval[]);
+INSERT INTO spans VALUES ('{30}', '{5}');
+-- => INSERT 0 1
+CREATE VIEW both_ways AS SELECT '{30}' BETWEEN plain AND terms a, '{30}' BETWEEN terms AND plain b, '{30}' IN (terms, plain) c, '{30}' IN (plain, terms) d FROM spans;
+TABLE both_ways;
+-- => t|f|t|t
+DO $$BEGIN EXECUTE 'CREATE VIEW both_again AS ' || pg_get_viewdef('both_ways'); END$$;
+TABLE both_again;
+-- => t|f|t|t

@@ -11,7 +11,7 @@ use baton_values::{
 };
 
 use crate::bind::Binder;
-use crate::plan::Expr;
+use crate::plan::{Expr, identical};
 
 impl Binder<'_, '_> {
     /// A quoted literal. In stored text, it has the type and the value that it was first given.
@@ -54,12 +54,22 @@ impl Binder<'_, '_> {
             return read(literal);
         };
         let known = match stored.recorded(bytes.start) {
-            Some(Meaning::Constant { readings, .. }) => readings.iter().find(|(of, _)| *of == ty),
-            _ => None,
+            Some(Meaning::Constant { readings, .. }) => &readings[..],
+            _ => &[],
         };
-        let (env, known) = (self.env, known.map(|(_, value)| value.clone()));
+        let known = Vec::from_iter(known.iter().filter(|it| it.0 == ty).map(|it| it.1.clone()));
+        let env = self.env;
         let Some(recording) = self.recorder() else {
-            let value = known.map_or_else(|| read(literal), Ok)?;
+            let value = match &known[..] {
+                [] => read(literal)?,
+                [first, rest @ ..] if rest.iter().all(|it| identical(it, first)) => first.clone(),
+                // It was compared with several values, whose domains have each read it in their own way.
+                [first, ..] => {
+                    let own =
+                        read(literal).ok().filter(|now| known.iter().any(|it| identical(it, now)));
+                    own.unwrap_or_else(|| first.clone())
+                }
+            };
             self.notes().into_iter().for_each(|notes| notes.read(bytes.clone(), ty, value.clone()));
             return Ok(value);
         };
@@ -76,8 +86,9 @@ impl Binder<'_, '_> {
             Some(Meaning::Constant { readings, .. }) => readings,
             _ => Vec::new(),
         };
-        readings.retain(|(of, _)| *of != ty);
-        readings.push((ty, recorded));
+        readings.retain(|(of, earlier)| *of != ty || !identical(earlier, &recorded));
+        let place = readings.iter().position(|(of, _)| *of == ty).unwrap_or(readings.len());
+        readings.insert(place, (ty, recorded));
         let is_cast = context == CastContext::Explicit;
         recording.mark(bytes, Meaning::Constant { readings, is_cast });
         Ok(value)

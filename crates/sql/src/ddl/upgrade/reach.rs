@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use baton_catalog::{Declared, Language, Listed, Relation, StoredSql, Table};
 use baton_model::{HashMap, HashSet};
-use baton_values::{BuiltIn, FunctionKind, Oid, Result, Volatility};
+use baton_values::{BuiltIn, FunctionKind, Oid, Result, Type, Volatility};
 
 use super::revisions::{Revision, words};
 use crate::ddl::Env;
@@ -99,6 +99,10 @@ impl Code {
             types.extend(
                 domains.flat_map(|it| [it.base, Declared { domain: Some(it.oid), ..it.base }]),
             );
+            let rows = objects
+                .iter()
+                .filter(|oid| self.types.contains(*oid) && directory.domain(**oid).is_none());
+            types.extend(rows.map(|oid| Declared::from(Type::Composite(*oid))));
             reach.may_have_changed |= self.revisions.iter().any(|it| {
                 (it.is_in_text)(&sql.text) || (it.is_in_expression)(&sql.text, &types, &directory)
             });

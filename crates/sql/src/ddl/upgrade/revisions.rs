@@ -48,8 +48,9 @@ static ALL: [Revision; 3] = [
         is_in_signature: is_polymorphic_or_interval,
         repeats_checks: false,
     },
-    // Release 0.9 lost the array of a domain in `NULLIF` and behind a branch of another type, and fitted the
-    // intervals that 0.8 had recorded in a branch. Its checks overlooked intervals, and `to_number` in a `CHECK`.
+    // Release 0.9 lost the array of a domain in `NULLIF`, in an operand that is used twice, in `lag` and behind a
+    // branch of another type, and fitted the intervals that 0.8 had recorded in a branch. Its checks overlooked
+    // intervals, and `to_number` in a `CHECK`.
     Revision {
         level: Level::FOURTH,
         is_in_text: |_| false,
@@ -103,7 +104,12 @@ fn is_polymorphic_or_interval(ty: Type) -> bool {
 
 /// It may have a domain within an array or a row.
 fn may_nest_domain(text: &str, types: &[Declared], directory: &Directory) -> bool {
-    let makes_array = text.contains('[') || has_word(text, "array");
+    // So does a function such as `array_fill`, and a cast to the array's own name, which is its item's after an underscore.
+    let starts_a_name =
+        |(at, _)| !text[..at].ends_with(|it: char| it.is_alphanumeric() || it == '_');
+    let makes_array = text.contains('[')
+        || words(text).any(|word| word.starts_with("array"))
+        || text.match_indices('_').any(starts_a_name);
     types.iter().any(|it| {
         it.ty.element().unwrap_or(it.ty).relation().is_some()
             || it.element(directory).is_some_and(|item| item.domain.is_some())

@@ -35,14 +35,21 @@ fn an_interval_that_was_split_otherwise_is_no_key_until_its_index_is_checked() {
 
 #[test]
 fn a_branch_that_now_has_a_domain_gives_no_value_two_keys() {
-    for key in ["coalesce(nullif(given, '{}'), usual)", "coalesce(whole, given, usual)", "f(usual)"]
-    {
+    for key in [
+        "coalesce(nullif(given, '{}'), usual)",
+        "coalesce(whole, given, usual)",
+        "f(usual)",
+        "coalesce(nullif(array_fill(one, '{0}'), '{}'), usual)",
+        "coalesce(nullif(whole::_cents, '{}'), usual)",
+        "coalesce(nullif((ROW(whole)::list).items, '{}'), usual)",
+    ] {
         baton_simhost::run(1, async move {
             let setup = format!(
                 "CREATE DOMAIN cents AS numeric(9, 2);
                 CREATE FUNCTION f(numeric[]) RETURNS numeric[] IMMUTABLE LANGUAGE sql
                     AS $$SELECT coalesce(nullif('{{}}'::cents[], '{{}}'), $1)$$;
-                CREATE TABLE t (whole int[], given cents[], usual numeric[]);
+                CREATE TYPE list AS (items cents[]);
+                CREATE TABLE t (whole int[], given cents[], usual numeric[], one cents DEFAULT 1);
                 CREATE UNIQUE INDEX ON t (({key})); INSERT INTO t VALUES (NULL, NULL, '{{1.005}}')"
             );
             let cluster = Cluster::new();
