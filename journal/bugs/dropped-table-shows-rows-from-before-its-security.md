@@ -1,4 +1,4 @@
-# Open: a stream shows a dropped table's rows from before its row security
+# A stream showed a dropped table's rows from before its row security
 
 **Found by:** the tester of the fixes to storage and the feed.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The writer rightly recorded that the table had no row security, and the sender finds no definition to look at.
 
-**Fix:** Open, and not attempted. A record of the securing would come after the rows, so the sender would have to read a transaction to its end before it sends any of it. To refuse every dropped table would stop streams that have nothing to hide.
+**Fix:** Dropping a table that has row security, or whose parent has, leaves a key with its OID in the catalog, if the database has a slot. The sender looks there for a table that is gone. 0.9.0 passes over the key, so it needs no level. To refuse every dropped table would stop streams that have nothing to hide.
 
-**Test:** `a_row_that_was_committed_with_its_tables_row_security_is_refused_after_a_drop` is expected to fail.
+**Test:** sql `feed_policies::a_row_that_was_committed_with_its_tables_row_security_is_refused_after_a_drop`.
 
-**Cost:** None yet.
+**Cost:** Each such key stays, with about 20 bytes, until its database is dropped.

@@ -144,6 +144,7 @@ impl Access {
     /// caller's business.
     pub async fn remove(&self, relation: &Relation) -> Result<()> {
         let store = self.begin_change(relation.oid).await?;
+        Box::pin(self.remember_security(relation.oid)).await?;
         store.stamp_relation(relation.oid).await?;
         for (schema, name) in names(relation) {
             store.delete(&store::name_key(schema, name)).await?;

@@ -17,7 +17,8 @@ use baton_model::{HashMap, HashSet, Level};
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlState};
 
-use crate::store::{CAPTURED_KEY, MARKED_KEY, PUBLICATIONS_KEY};
+use crate::store::{CAPTURED_KEY, MARKED_KEY, PUBLICATIONS_KEY, secured_key};
+use crate::temporary::FIRST_TEMPORARY_OID;
 use crate::{Access, Audience, OrSqlError, Publication, Relation, Table};
 
 /// That of `pg_publication`, which nothing else locks.
@@ -196,18 +197,31 @@ impl Access {
         Ok(matches!(parent, Some(Relation::Table(it)) if it.security.is_enabled))
     }
 
-    /// The same of the table as it is stored at this moment. One that is gone has none.
+    /// The same of the table as it is stored at this moment, or as it was when it was dropped.
     pub async fn is_secured_now(&self, table: Oid) -> Result<bool> {
         let mut next = Some(table);
-        while let Some(oid) = next
-            && let Some(Relation::Table(table)) = self.peek_at(oid).await?
-        {
+        while let Some(oid) = next {
+            let Some(Relation::Table(table)) = self.peek_at(oid).await? else {
+                return Ok(self.store().get::<Oid>(&secured_key(oid)).await?.is_some());
+            };
             if table.security.is_enabled {
                 return Ok(true);
             }
             next = table.partition_of.as_ref().map(|of| of.parent);
         }
         Ok(false)
+    }
+
+    /// For a relation that is about to be dropped. A stream may still have rows from before it was secured.
+    pub(crate) async fn remember_security(&self, relation: Oid) -> Result<()> {
+        if relation >= FIRST_TEMPORARY_OID || !self.is_secured_now(relation).await? {
+            return Ok(());
+        }
+        let (store, database) = (self.store(), self.database());
+        if store.get::<Vec<Oid>>(CAPTURED_KEY).await?.is_some_and(|it| it.contains(&database)) {
+            store.put(&secured_key(relation), &relation).await?;
+        }
+        Ok(())
     }
 
     async fn publications_in_force(&self) -> Result<Vec<Publication>> {

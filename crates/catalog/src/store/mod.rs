@@ -9,6 +9,7 @@
 //! | `e`, OID | the ID of the last transaction that [changed](crate::revisions) that object |
 //! | `f`, OID | a [`Routine`] |
 //! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
+//! | `h`, OID | that OID, if the table had row security when it was dropped, and the feed may have its rows |
 //! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
 //! | `m` | the [`Semantics`] for which the tables have been checked |
 //! | `mc`, level | nothing: stored values have been checked for the results that changed up to that level |
@@ -149,6 +150,10 @@ pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
 
 pub(crate) fn revision_key(oid: Oid) -> Vec<u8> {
     [b"e", &oid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn secured_key(oid: Oid) -> Vec<u8> {
+    [b"h", &oid.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn routine_key(oid: Oid) -> Vec<u8> {

@@ -80,15 +80,25 @@ fn a_row_that_was_written_under_a_secured_parent_is_refused_when_nothing_else_sh
     }
 }
 
-#[baton_bugs::open_bug("dropped-table-shows-rows-from-before-its-security", "the row is sent")]
 #[test]
 fn a_row_that_was_committed_with_its_tables_row_security_is_refused_after_a_drop() {
+    for (table, dropped) in [("plain", "plain"), ("m", "m"), ("m", "m1")] {
+        baton_simhost::run(1, async move {
+            let (_, node, mut session) = published(&Cluster::new(), SCHEMA).await;
+            let load = format!("INSERT INTO {table} VALUES (1)");
+            session.run(&format!("{load}; ALTER TABLE {table} ENABLE ROW LEVEL SECURITY")).await;
+            session.run(&format!("DROP TABLE {dropped}")).await;
+            assert_eq!(drain_as(&node, "u", "p").await, REFUSED, "{dropped}");
+        });
+    }
+}
+
+#[test]
+fn a_dropped_table_that_had_no_row_security_is_streamed() {
     baton_simhost::run(1, async {
         let (_, node, mut session) = published(&Cluster::new(), SCHEMA).await;
-        session
-            .run("INSERT INTO plain VALUES (1); ALTER TABLE plain ENABLE ROW LEVEL SECURITY")
-            .await;
-        session.run("DROP TABLE plain").await;
-        assert_eq!(drain_as(&node, "u", "p").await, REFUSED, "the row is sent");
+        session.run("INSERT INTO plain VALUES (1)").await;
+        session.run(&format!("{SECURE}; DROP TABLE plain, m")).await;
+        assert_eq!(drain_as(&node, "u", "p").await, "{ plain(*id) +plain:1 }");
     });
 }
