@@ -85,6 +85,19 @@ fn before_finalize_such_a_session_stays_on_its_node_and_ends_with_it() {
 }
 
 #[test]
+fn finalize_frees_it_though_it_is_idle() {
+    tell_at_the_level_before(async |stage| {
+        let mut client = stage.app_after("").await;
+        client.say("SELECT put('deadlock_timeout', '7s')").await;
+        let node = stage.node_of(&mut client).await;
+        stage.finalize().await;
+        millis(1000).await;
+        node.kill();
+        assert_eq!(client.value("SHOW deadlock_timeout").await, "7s");
+    });
+}
+
+#[test]
 fn before_finalize_a_default_follows_its_session_only_while_it_stands() {
     tell_at_the_level_before(async |stage| {
         let mut client = stage.app_after("ALTER ROLE app SET deadlock_timeout = '7000ms'").await;

@@ -42,7 +42,7 @@ impl Stage {
         }
     }
 
-    async fn finalize(&self) {
+    pub async fn finalize(&self) {
         let (address, secret) = (self.cluster.storage_address(), baton_testbed::secret());
         let storage = baton_storage::Storage::connect(&address, &secret).await.unwrap();
         baton_membership::finalize(&storage).await.unwrap();

@@ -38,13 +38,21 @@ use crate::runner::{Outcome, Stop};
 
 /// How many times within its `transaction_timeout` the proxy is told the age of a block that has only begun.
 const AGE_NOTES: u32 = 16;
+/// How often a session that is tied amid an upgrade says whether it still is, since `baton finalize` may free it.
+const TIE_PERIOD: Duration = Duration::from_millis(500);
 
 impl Conversation<'_> {
     /// How often the session sends a note while it waits for its client, if its next node would need that.
     pub(super) fn period_of_idle_notes(&self) -> Option<Duration> {
-        if let Work::Begun(_) = self.link.notes.as_ref()?.mark.standing.work {
+        let notes = self.link.notes.as_ref()?;
+        if let Work::Begun(_) = notes.mark.standing.work {
             let limit = self.runner.env.session.settings.borrow().current.transaction_timeout?;
             self.link.replies.is_ready().then(|| limit / AGE_NOTES)
+        } else if notes.is_tied_amid_upgrade
+            && self.runner.block.is_idle()
+            && self.link.replies.is_ready()
+        {
+            Some(TIE_PERIOD)
         } else {
             self.waiting_listener().map(|_| POSITION_PERIOD)
         }

@@ -49,6 +49,8 @@ pub(crate) struct Notes {
     pub sequel: Option<Sequel>,
     /// The last statement began a block, which had run nothing before.
     pub has_only_begun: bool,
+    /// As of the last note.
+    pub(super) is_tied_amid_upgrade: bool,
     /// Those that the session may forget, if the commit that it has last signed succeeds.
     dropped_sequences: Option<Vec<Oid>>,
     /// How many it was left with when it last did so.
@@ -134,6 +136,7 @@ impl Notes {
             affinity: Affinity::default(),
             sequel: None,
             has_only_begun: false,
+            is_tied_amid_upgrade: false,
             dropped_sequences: None,
             kept_sequences: 0,
             buffer: Vec::new(),
@@ -295,6 +298,8 @@ impl Link<'_> {
         notes.promise(promise, xid);
         notes.mark = Mark { serial: notes.mark.serial.wrapping_add(1), promise, xid, standing };
         notes.answered = answered;
+        notes.is_tied_amid_upgrade =
+            standing.is_tied && env.service.life.view().level < Level::FOURTH;
 
         notes.buffer.clear();
         baton_wire::encode(&notes.mark, &mut notes.buffer);
