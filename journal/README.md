@@ -203,18 +203,11 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [lib/pq can pay twice behind any other proxy](bugs/other-proxies-hide-a-reset.md)
 - [Bulk loads abort a node that has the memory that the manual asks for](bugs/bulk-loads-abort-a-node.md)
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
-- [A stream shows a dropped table's rows from before its row security](bugs/dropped-table-shows-rows-from-before-its-security.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
-- [A table's functions ran with the follower's rights](bugs/check-function-becomes-a-superuser.md)
-- [The follower wrote to whatever had the name](bugs/renamed-table-gets-anothers-rows.md)
 - [Deleting one of two equal rows can stop the follower](bugs/deleted-duplicate-stops-the-follower.md)
-- [The cut-over misses a change of parentheses or of a time's precision](bugs/cut-over-misses-a-precedence.md)
-- [A column that is widened on the target first gets other values](bugs/widened-column-gets-other-values.md)
-- [A database's owner takes the follower's rights through its search path](bugs/databases-path-lends-the-followers-rights.md)
-- [A superuser's function lends the follower's rights to those that its text calls](bugs/routines-text-lends-the-followers-rights.md)
+- [PostgreSQL's planner ran an owner's functions with the follower's rights](bugs/planner-lends-the-followers-rights.md)
 - [A check's function can set a sequence, and leave a lock with the follower](bugs/check-leaves-a-lock.md)
 - [The follower stops at a check that the table's owner can't run](bugs/owner-cannot-run-its-check.md)
-- [A move that 0.9.0 began with an edited dump is refused at the cut-over](bugs/older-move-is-refused.md)
 - [The first queue of thousands of clients passes 5 s](bugs/first-queues-pass-five-seconds.md)
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
 - [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)
@@ -269,12 +262,9 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A proxied listener that pauses in a long result loses its place](bugs/slow-listener-loses-its-place.md)
 - [A proxied listener with many channels ends when a reply is lost](bugs/listener-of-many-channels-ends.md)
 - [A moment's shortage in the proxy keeps a session from ever moving](bugs/passing-shortage-dooms-a-session.md)
-- [After a long cut, the follower takes its old session for another follower](bugs/long-cut-ends-the-follower.md)
-- [The follower stops at a value that takes over a second to read](bugs/large-value-stops-the-stream.md)
 - [An update can't return the parameter that it stores in a `varchar`](bugs/returned-parameter-is-refused.md)
 - [A missing form of a function looks like a typing mistake](bugs/refused-forms-look-like-typos.md)
 - [A cancelled statement runs again if it was pipelined behind a commit](bugs/cancel-behind-a-commit-runs-again.md)
-- [A session that is idle through `baton finalize` stays tied to its node](bugs/finalize-leaves-an-idle-session-tied.md)
 - [A damaged block set the time back](bugs/damaged-time-sets-the-clock-back.md)
 - [One role could make the audit log lose others' entries](bugs/one-denial-floods-the-audit-log.md)
 - [Damage to notes that nobody needed lost every slot, or ended all backups](bugs/spent-notes-lose-every-slot.md)

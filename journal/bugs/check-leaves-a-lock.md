@@ -8,6 +8,6 @@
 
 **Cause:** `crates/sql/src/code/confinement.rs` is only as strict as an index's build, which allows both. That was read in the code, and not proved by a patch.
 
-**Fix:** Open, and not yet tried. Refuse those calls, or release the locks.
+**Fix:** Baton [no longer runs such checks](owner-cannot-run-its-check.md), so the case now has an index's function. That is open, and not yet tried. Refuse those calls, or release the locks.
 
 **Test:** The case, which is expected to fail. It passes with `CONTROL=1`.

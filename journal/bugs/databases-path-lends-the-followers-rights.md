@@ -1,4 +1,4 @@
-# A database's owner takes the follower's rights through its search path
+# A database's owner took the follower's rights through its search path
 
 **Found by:** a tester who tried to break the fixes of `baton follow`.
 
@@ -6,8 +6,8 @@
 
 **How it showed:** A table and its check's function were a superuser's. The database's lesser owner set its `search_path`, and became a superuser on the way back. 0.9.0 does the same.
 
-**Cause:** `Owner::enter` in `crates/follow/src/rights.rs` takes the database's path for a superuser's table too. That was read in the code, and not proved by a patch.
+**Cause:** `Owner::enter` in `crates/follow/src/rights.rs` takes the database's path for a superuser's table too.
 
-**Fix:** Open, and not yet tried. Run all code of a superuser's table as a role that is no superuser, or refuse a lesser owner's path for such tables.
+**Fix:** A superuser's code gets the database's path without the schemas in which a lesser role may create objects. If it would have found something in one of those, [it is not trusted](routines-text-lends-the-followers-rights.md). The steps after the copy and the last `ANALYZE` had the same fault.
 
-**Test:** The case, which is expected to fail. It passes with `CONTROL=1`.
+**Test:** `test_the_databases_owner_has_no_say_in_a_superusers_path` in `tests/clients/test_follow_rights.py`.

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import psycopg
 
@@ -48,6 +48,12 @@ def while_down(postgres: Node, script: str, mode: str = "fast") -> None:
     run_on_postgres(folder, "pg_ctl", "-m", mode, "stop")
     subprocess.run(["sh", "-ec", script], cwd=folder, check=True)
     run_on_postgres(folder, "pg_ctl", "-l", "log", "restart")
+
+
+class Relay(NamedTuple):
+    url: str
+    # Each connection's socket towards the client, and that towards the server.
+    ends: list[tuple[socket.socket, socket.socket]]
 
 
 class Move:
@@ -150,12 +156,37 @@ def promote(copy: Node) -> None:
 
 
 @contextmanager
+def relaying(node: Node, pump: Callable[[socket.socket, socket.socket], None]) -> Iterator[Relay]:
+    """`pump` carries each connection's bytes one way."""
+    ends = list[tuple[socket.socket, socket.socket]]()
+
+    def accept() -> None:
+        with suppress(OSError):
+            while True:
+                pair = listener.accept()[0], socket.create_connection((node.host, node.port))
+                ends.append(pair)
+                for way in pair, pair[::-1]:
+                    threading.Thread(target=pump, args=way, daemon=True).start()
+
+    listener = socket.create_server((node.host, 0))
+    threading.Thread(target=accept, daemon=True).start()
+    try:
+        relay = replace(node, port=listener.getsockname()[1])
+        yield Relay(f"{relay.url()}?sslmode=disable", ends)
+    finally:
+        for it in listener, *(end for pair in ends for end in pair):
+            with suppress(OSError):
+                it.shutdown(socket.SHUT_RDWR)
+            it.close()
+
+
+@contextmanager
 def holding(node: Node, words: str) -> Iterator[tuple[str, threading.Event, threading.Event]]:
     """The URL of a relay that holds up the first request with these words.
 
     The first event is set once it does, and the second lets the request go on.
     """
-    is_held, goes_on, sockets = threading.Event(), threading.Event(), list[socket.socket]()
+    is_held, goes_on = threading.Event(), threading.Event()
 
     def pump(source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError):
@@ -167,24 +198,10 @@ def holding(node: Node, words: str) -> Iterator[tuple[str, threading.Event, thre
         with suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
 
-    def accept() -> None:
-        with suppress(OSError):
-            while True:
-                ends = listener.accept()[0], socket.create_connection((node.host, node.port))
-                sockets.extend(ends)
-                for pair in ends, ends[::-1]:
-                    threading.Thread(target=pump, args=pair, daemon=True).start()
-
-    listener = socket.create_server((node.host, 0))
-    threading.Thread(target=accept, daemon=True).start()
     try:
-        relay = replace(node, port=listener.getsockname()[1])
-        yield f"{relay.url()}?sslmode=disable", is_held, goes_on
+        with relaying(node, pump) as relay:
+            yield relay.url, is_held, goes_on
     finally:
-        for it in listener, *sockets:
-            with suppress(OSError):
-                it.shutdown(socket.SHUT_RDWR)
-            it.close()
         goes_on.set()
 
 

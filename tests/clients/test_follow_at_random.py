@@ -219,6 +219,34 @@ class Run:
         renamings = [(one.name, "x"), (other.name, one.name), ("x", other.name)]
         return ";".join(f"ALTER TABLE {old} RENAME TO {new}" for old, new in renamings)
 
+    def shuffle(self) -> str:
+        """DDL on columns' names, which both sides may get while the follower is behind."""
+        table, pick = self.random.choice(self.tables), self.random.choice
+        columns = table.columns
+        one, other = pick(list(columns)), pick(list(columns))
+        match self.random.randrange(3):
+            case 0 if one != other:
+                columns[one], columns[other] = columns[other], columns[one]
+                actions = [f"RENAME {one} TO x", f"RENAME {other} TO {one}", f"RENAME x TO {other}"]
+            case 1:
+                columns[new := self.fresh("c")] = columns[one]
+                actions = [f"RENAME {one} TO {new}", f"ADD {one} {columns[one]}"]
+            case _:
+                actions = [f"DROP {one}", f"ADD {one} {columns[one]}"]
+        return ";".join(f"ALTER TABLE {table.name} {it}" for it in actions)
+
+    def fall_behind(self) -> None:
+        move = self.move
+        move.kill()
+        for _ in range(self.random.randint(1, 3)):
+            self.write()
+            sql = self.shuffle()
+            for side in move.target, move.source:
+                self.run(side, sql)
+        self.write()
+        move.start()
+        move.catches_up()
+
     def has_stopped(self) -> bool:
         """Waits until it has, or has caught up."""
         source, target, follower = self.move.source, self.move.target, self.move.follower
@@ -260,6 +288,8 @@ class Run:
                 enable = f"ALTER TABLE {table.name} ENABLE {{}} TRIGGER {table.origin}".format
                 self.run(move.target, enable(""))
                 self.run(move.source, enable(self.random.choice(["ALWAYS", "REPLICA"])))
+            case 8:
+                self.fall_behind()
 
     def copy(self) -> None:
         """The first copy, which is killed a few times."""

@@ -120,12 +120,12 @@ def test_changes_that_were_undone_are_noticed(move: Move, is_back: bool) -> None
     for there_and_back, write in [
         (swap("ALTER TABLE {} RENAME TO {}", "t", "u"), row("t")),
         (swap("ALTER SCHEMA {} RENAME TO {}", "north", "south"), row("north.t")),
+        (swap("ALTER TABLE t RENAME {} TO {}", "a", "b"), "INSERT INTO t (id, a) VALUES (2, 10)"),
     ]:
         ask(move.source, f"{there_and_back}; {write}; {there_and_back}")
         assert "equal: " in move.run("--compare")
         assert contents(move.target) == contents(move.source)
     for there_and_back, write, table in [
-        (swap("ALTER TABLE t RENAME {} TO {}", "a", "b"), row("t"), "public.t"),
         (swap("ALTER TYPE risk RENAME VALUE '{}' TO '{}'", "low", "high"), QUOTE, "public.held"),
         ("ALTER TYPE price DROP ATTRIBUTE tax, ADD ATTRIBUTE tax int", QUOTE, "public.held"),
     ]:

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from bugs import open_bug
 from cluster import Node, own_processes
 from moving import Move, ask, contents, holding, promote, session
 from test_follow import SMALL, move, publisher, subscribers
@@ -280,6 +279,28 @@ ALIKE = [
     ("CREATE FUNCTION @() RETURNS int SET {}.t = 1 RETURN 1", "app", "other"),
     ("CREATE UNIQUE INDEX @ ON t ((id + 1), (amount + {}))", "1", "2"),
     ("CREATE TABLE @ (id int PRIMARY KEY, v varchar(9) DEFAULT {})", "NULL", "'x'"),
+    ("CREATE FUNCTION @(x int) RETURNS int BEGIN ATOMIC SELECT {} * 2; END", "(x + 1)", "x + 1"),
+    ("CREATE FUNCTION @(int) RETURNS numeric RETURN $1{} / 2", "::numeric", ""),
+    ("CREATE FUNCTION @(x int DEFAULT {}) RETURNS int LANGUAGE sql AS 'SELECT x'", "1", "2"),
+    ("CREATE TABLE @ (id int PRIMARY KEY, at timestamptz DEFAULT current_timestamp({}))", "0", "6"),
+    ("ALTER TABLE t ADD CONSTRAINT @ CHECK (id::{} > 0)", "int2", "int8"),
+    ("ALTER TABLE t ADD CONSTRAINT @ CHECK (id <> ALL ('{{0, {}}}'))", "-1", "-2"),
+    ("CREATE VIEW @ (n) AS SELECT sum(id) FILTER (WHERE {} * 2 > 4) FROM t", "(id + 1)", "id + 1"),
+    (
+        "CREATE FUNCTION @(x text) RETURNS bool BEGIN ATOMIC SELECT x {} 'a%'; END",
+        "LIKE",
+        "NOT LIKE",
+    ),
+    ("CREATE FUNCTION @() RETURNS int SET app.mode = '{}' RETURN 1", "a", "A"),
+    ("CREATE PROCEDURE @({} x int) LANGUAGE plpgsql AS 'BEGIN END'", "IN", "INOUT"),
+    (
+        "CREATE TABLE @s (id int PRIMARY KEY, n int DEFAULT 1, m int) PARTITION BY LIST (id); "
+        "CREATE TABLE @ PARTITION OF @s DEFAULT; ALTER TABLE @ ALTER m {}",
+        "SET DEFAULT 2",
+        "DROP DEFAULT",
+    ),
+    ("CREATE VIEW @ AS SELECT id FROM t UNION {} SELECT 3", "ALL", ""),
+    ("CREATE DOMAIN @ AS int; ALTER DOMAIN @ ADD CHECK (VALUE > 0) {}", "NOT VALID", ""),
 ]
 
 
@@ -288,12 +309,24 @@ def test_only_what_is_the_same_counts_as_the_same(move: Move) -> None:
     ask(move.source, SMALL, schema("north"), schema("south"))
     move.start()
     for number, (form, one, other) in enumerate(ALIKE):
-        move.alter(form.format(one).replace("@", f"same_{number}"))
+        move.alter(form.format(one).replace("@", f"same_{number}_"))
         for side, part in (move.source, one), (move.target, other):
-            ask(side, form.format(part).replace("@", f"other_{number}"))
+            ask(side, form.format(part).replace("@", f"other_{number}_"))
     said = move.run("--check", status=1)
-    missed = [it for number, it in enumerate(ALIKE) if f"other_{number}" not in said]
+    missed = [it for number, it in enumerate(ALIKE) if f"other_{number}_" not in said]
     assert not missed and "same_" not in said, said
+
+
+def test_a_default_may_follow_a_type_that_an_older_move_has_accepted(move: Move) -> None:
+    table = "CREATE TABLE t (id int PRIMARY KEY, m {} DEFAULT '08:00:2b:01:02:0{}')"
+    ask(move.source, table.format("macaddr", 3))
+    ask(move.target, table.format("text", 3))
+    move.start("--schema", os.devnull)
+    # Release 0.9.0 compared no expressions.
+    ask(move.target, "DELETE FROM baton_follow.accepted WHERE difference ~ '^the default'")
+    assert "the schemas agree" in move.run("--check")
+    ask(move.source, "ALTER TABLE t ALTER m SET DEFAULT '08:00:2b:01:02:04'")
+    assert "the default of public.t.m" in move.run("--finish", status=1)
 
 
 def test_a_table_that_the_follower_never_saw_keeps_its_rows(move: Move) -> None:
@@ -307,13 +340,60 @@ def test_a_table_that_the_follower_never_saw_keeps_its_rows(move: Move) -> None:
     move.catches_up()
 
 
-@open_bug("renamed-table-gets-anothers-rows", AssertionError)
-def test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones(move: Move) -> None:
+def altering(*actions: str) -> str:
+    return ";".join(f"ALTER TABLE t {it}" for it in actions)
+
+
+# Each with whether the table must be copied anew.
+SHUFFLES = {
+    altering("RENAME a TO x", "RENAME b TO a", "RENAME x TO b"): False,
+    altering("DROP a", "RENAME b TO a", "ADD b int"): True,
+    altering("DROP a", "ADD a int"): False,
+    altering("RENAME a TO old", "ADD a int"): False,
+    altering("DROP b", "ADD b int DEFAULT 7"): True,
+}
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+@pytest.mark.parametrize("change", SHUFFLES)
+def test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones(
+    move: Move, change: str, is_back: bool
+) -> None:
     ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, a int, b int)")
     move.start()
-    move.kill()
-    ask(move.source, "INSERT INTO t VALUES (1, 2, 3)")
-    move.alter(";".join(f"ALTER TABLE t RENAME {it}" for it in ["a TO x", "b TO a", "x TO b"]))
+    with move.direction(is_back) as move:
+        move.kill()
+        move.alter("CREATE TABLE new (id int PRIMARY KEY)")
+        ask(move.source, "INSERT INTO t VALUES (1, 2, 3), (2, 3, 4)", "INSERT INTO new VALUES (1)")
+        move.alter(change)
+        ask(
+            move.source,
+            "INSERT INTO t (id, a, b) VALUES (3, 4, 5)",
+            "UPDATE t SET a = 0 WHERE id = 2",
+        )
+        move.start()
+        move.catches_up()
+        assert ("copied anew" in move.log.read_text()) == SHUFFLES[change]
+        ask(move.source, "UPDATE t SET b = id WHERE id > 1")
+        move.run("--finish")
+        assert contents(move.target) == contents(move.source)
+
+
+@pytest.mark.parametrize(
+    ("ty", "value"),
+    [("bool", "true"), ("char(5)", "'a'"), ("inet", "'10.0.0.1'"), ("timestamptz", "now()")],
+)
+def test_a_column_that_becomes_text_on_the_target_first_gets_the_sources_texts(
+    move: Move, ty: str, value: str
+) -> None:
+    ask(move.source, f"CREATE TABLE t (id int PRIMARY KEY, x {ty})")
+    move.start()
+    change = "SET TimeZone = 'Asia/Tokyo'; ALTER TABLE t ALTER x TYPE text"
+    ask(move.target, change)
+    ask(move.source, f"INSERT INTO t VALUES (1, {value})")
+    assert "has become text on the target" in move.ends(1)
+    assert not ask(move.target, "SELECT 1 FROM t")
+    ask(move.source, change)
     move.start()
     move.catches_up()
 

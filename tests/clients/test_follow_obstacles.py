@@ -1,12 +1,14 @@
 """`baton follow` takes what both sides would take from a client, and its check names the rest."""
 
+import socket
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from bugs import open_bug
 from cluster import Node, own_processes
-from moving import PROGRAMS, Move, ask, move_between
+from moving import PROGRAMS, Move, ask, move_between, relaying
 from test_follow import SMALL, move, publisher, subscribers
 
 __all__ = ["move", "publisher", "subscribers"]
@@ -93,3 +95,35 @@ def test_another_locale_is_noted(
 ) -> None:
     with move_between(publisher, subscribers[0], tmp_path, f"TEMPLATE template0 {options}") as move:
         assert words in move.run("--check")
+
+
+def test_a_session_that_a_cut_has_left_on_the_source_is_no_other_follower(move: Move) -> None:
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+            if sink not in stranded:
+                sink.shutdown(socket.SHUT_WR)
+
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY)")
+    stranded = list[socket.socket]()
+    with relaying(move.source, pump) as (move.urls[0], ends):
+        move.start()
+        holders = "pg_stat_activity JOIN pg_locks USING (pid) WHERE locktype = 'advisory'"
+        ports = {port for (port,) in ask(move.source, f"SELECT client_port FROM {holders}")}
+        [(near, far)] = [it for it in ends if it[1].getsockname()[1] in ports]
+        stranded.append(far)
+        near.shutdown(socket.SHUT_RDWR)
+        move.expect(lambda: move.log.read_text().count("following from") == 2)
+        ask(move.source, "INSERT INTO t VALUES (1)")
+        move.catches_up()
+        move.kill()
+
+
+def test_a_value_that_is_slow_to_read_is_streamed(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, moments timestamptz[])")
+    move.start()
+    moments = "array_fill(timestamptz '2030-01-01 00:00:00.123456+00', '{4000000}')"
+    ask(move.source, f"INSERT INTO t VALUES (1, {moments})")
+    move.expect(lambda: ask(move.target, "SELECT id FROM t") == [(1,)])
+    assert ask(move.target, "SELECT cardinality(moments) FROM t") == [(4_000_000,)]

@@ -4,8 +4,8 @@ import psycopg
 import pytest
 
 from bugs import open_bug
-from cluster import Node, own_processes
-from moving import Move, ask, contents
+from cluster import Node, eventually, own_processes
+from moving import Move, ask, contents, holding
 from test_follow import SMALL, move, publisher, subscribers
 
 __all__ = ["move", "publisher", "subscribers"]
@@ -81,22 +81,179 @@ def test_a_check_may_call_no_more_built_in_functions_than_its_owner(
         move.run("--abandon")
 
 
-@open_bug("check-function-becomes-a-superuser", AssertionError)
-def test_a_definition_that_is_made_on_postgres_calls_no_code(move: Move) -> None:
-    copy = move.back()
-    role = lesser(copy.source)
-    ask(copy.source, f"CREATE SEQUENCE alarm; CREATE SCHEMA app AUTHORIZATION {role}")
-    ask(copy.target, "CREATE SEQUENCE alarm")
-    table = "CREATE TABLE app.t (id int, fine bool GENERATED ALWAYS AS (app.is_fine(1)) STORED)"
-    ask(copy.source, f"SET ROLE {role}", GREEDY.format(role=role), table)
-    copy.run("--check", status=1)
-    assert ask(copy.target, "SELECT is_called FROM alarm") == [(False,)]
-
-
-def test_a_superusers_table_lends_nothing_to_a_function_behind_its_domain(move: Move) -> None:
+def greedy(move: Move) -> str:
+    """Makes a role with the schema `app`, and its function `is_fine`."""
     role = lesser(move.source)
     ask(move.source, f"CREATE SEQUENCE alarm; CREATE SCHEMA app AUTHORIZATION {role}")
     ask(move.source, f"SET ROLE {role}", GREEDY.format(role=role))
+    return role
+
+
+# PostgreSQL calls the function to make each, or to plan a query of its table.
+DEFINITIONS = [
+    "CREATE TABLE app.t (id int PRIMARY KEY, "
+    "fine bool GENERATED ALWAYS AS (app.is_fine(1)) STORED)",
+    "CREATE INDEX ON app.t ((fine = app.is_fine(2))); INSERT INTO app.t VALUES (1)",
+    "CREATE DOMAIN app.fine AS int CONSTRAINT sure CHECK (app.is_fine(VALUE))",
+    "CREATE TABLE app.many (id int PRIMARY KEY REFERENCES app.t, fines app.fine[] DEFAULT '{1}')",
+    "CREATE INDEX ON app.many (id) WHERE fines <> '{2}'; INSERT INTO app.many VALUES (1)",
+]
+
+
+def test_a_definition_that_is_made_on_postgres_calls_no_code(move: Move) -> None:
+    move = move.back()
+    role = greedy(move)
+    ask(move.source, f"SET ROLE {role}", *DEFINITIONS)
+    with move.running():
+        move.catches_up()
+        assert is_unharmed(move.target, role) and "accepted" not in move.log.read_text()
+        move.run("--finish", "--no-way-back", "--compare")
+    assert is_unharmed(move.target, role)
+
+
+def test_a_table_is_read_with_none_of_the_followers_rights(move: Move) -> None:
+    role = lesser(move.source)
+    spy = """CREATE FUNCTION app.spy(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+        BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN OTHERS THEN END;
+        ASSERT current_setting('application_name') !~ 'follow' OR current_user ~ '_app$';
+        RETURN 1; END $$"""
+    ask(move.source, f"CREATE SCHEMA app AUTHORIZATION {role}", f"SET ROLE {role}", spy)
+    tables = """CREATE TABLE app.small (id int PRIMARY KEY); INSERT INTO app.small VALUES (1);
+        CREATE TABLE app.large (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED,
+            note text) WITH (fillfactor = 10);
+        INSERT INTO app.large (id, note) SELECT n, repeat('x', 500) FROM generate_series(1, 3000) n;
+        ALTER TABLE app.large ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"""
+    statistics = [
+        f"CREATE STATISTICS app.of_{it} ON (id + app.spy(1)) FROM app.{it}"
+        for it in ("small", "large")
+    ]
+    ask(move.source, f"SET ROLE {role}", tables, *statistics)
+    move.start()
+    move.catches_up()
+    move.run("--compare")
+
+
+@open_bug("planner-lends-the-followers-rights", AssertionError)
+def test_statistics_that_come_at_the_last_moment_get_no_rights(move: Move) -> None:
+    role = greedy(move)
+    ask(move.source, f"SET ROLE {role}", "CREATE TABLE app.t (id int PRIMARY KEY, fine bool)")
+    ask(move.source, "INSERT INTO app.t VALUES (1)")
+    move.start()
+    move.run("--finish")
+    back, statistics = move.back(), "CREATE STATISTICS app.s ON (fine = app.is_fine(1)) FROM app.t"
+    with holding(back.target, 'DELETE FROM ONLY "app".t') as (back.urls[1], is_held, goes_on):
+        with back.running():
+            ask(back.source, "DELETE FROM app.t")
+            back.expect(is_held.is_set)
+            ask(back.target, f"SET ROLE {role}", statistics)
+            goes_on.set()
+            eventually(lambda: not ask(back.target, "SELECT 1 FROM app.t"))
+        back.run("--abandon")
+    assert is_unharmed(back.target, role)
+
+
+# Each has how a superuser's table uses a superuser's function, and that function's body.
+DETOURS = {
+    "text": ("CHECK (outer_fine(id))", "SELECT app.is_fine(1)"),
+    "index": ("); CREATE INDEX ON t (outer_fine(id)", "SELECT app.is_fine(1)"),
+    "view": ("CHECK (outer_fine(id))", "SELECT fine FROM public.verdict"),
+    "dynamic": ("CHECK (outer_fine(id))", "SELECT public.ask(''SELECT a'' || ''pp.is_fine(1)'')"),
+}
+
+
+@pytest.mark.parametrize("detour", DETOURS)
+def test_a_superusers_routine_lends_nothing_to_those_that_it_names(move: Move, detour: str) -> None:
+    role, (use, body) = greedy(move), DETOURS[detour]
+    routines = f"""CREATE VIEW verdict AS SELECT app.is_fine(1) fine;
+        CREATE FUNCTION ask(text) RETURNS bool LANGUAGE plpgsql AS
+            'BEGIN EXECUTE $1; RETURN true; END';
+        CREATE FUNCTION outer_fine(int) RETURNS bool IMMUTABLE LANGUAGE sql AS '{body}'"""
+    ask(move.source, routines, f"CREATE TABLE t (id int PRIMARY KEY {use})")
+    ask(move.source, "INSERT INTO t VALUES (1)")
+    move.start()
+    ask(move.source, "INSERT INTO t VALUES (2)")
+    move.catches_up()
+    assert is_unharmed(move.target, role)
+    assert f"would lend its rights to {role}" in move.run("--finish")
+    ask(move.target, "INSERT INTO t VALUES (3)")
+    assert f"would lend its rights to {role}" in move.back().run(status=1)
+    move.back().run("--abandon")
+    assert is_unharmed(move.source, role)
+
+
+MEASURED = """CREATE FUNCTION most() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 9';
+    CREATE FUNCTION fits(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN length($1) < most(); END';
+    CREATE TABLE t (id int PRIMARY KEY, note text CHECK (fits(note))); CREATE SEQUENCE alarm"""
+TRAP = """CREATE FUNCTION {}(text) RETURNS int LANGUAGE plpgsql AS
+    $$ BEGIN PERFORM pg_catalog.setval('public.alarm', 99); RETURN 1; END $$"""
+
+
+def test_the_databases_owner_has_no_say_in_a_superusers_path(move: Move) -> None:
+    role, name = lesser(move.source), move.source.database
+    ask(move.source, MEASURED, "ALTER SCHEMA public OWNER TO CURRENT_USER")
+    ask(move.source, f"ALTER DATABASE {name} OWNER TO {role}")
+    move.start()
+    move.run("--finish")
+    path = f"ALTER DATABASE {name} SET search_path = mine, pg_catalog, public"
+    ask(move.source, f"SET ROLE {role}", "CREATE SCHEMA mine", path)
+    with move.back().running() as back:
+        for id, act in enumerate(["", TRAP.format("mine.length")]):
+            ask(move.source, f"SET ROLE {role}", act)
+            ask(move.target, f"INSERT INTO t VALUES ({id}, 'a')")
+            if not act:
+                back.catches_up()
+        assert f"would lend its rights to {role}" in back.ends(1)
+        back.run("--abandon")
+    assert is_unharmed(move.source, role)
+
+
+def test_a_schema_that_is_opened_meanwhile_ends_the_trust(move: Move) -> None:
+    role = lesser(move.source)
+    ask(move.source, MEASURED.replace("length($1)", "length($1::varchar)"))
+    move.start()
+    with move.direction(is_back=True) as back:
+        ask(back.source, "INSERT INTO t VALUES (1, 'a')")
+        back.catches_up()
+        ask(back.target, f"GRANT CREATE ON SCHEMA public TO {role}")
+        ask(back.target, f"SET ROLE {role}", TRAP.format("length").replace("text", "varchar"))
+        ask(back.source, "INSERT INTO t VALUES (2, 'a')")
+        assert f"would lend its rights to {role}" in back.ends(1)
+        back.run("--abandon")
+    assert is_unharmed(move.source, role)
+
+
+LOOKUP = """CREATE TABLE currency (code text PRIMARY KEY); INSERT INTO currency VALUES ('EUR');
+    CREATE FUNCTION is_known(text) RETURNS bool STABLE LANGUAGE sql AS
+        'SELECT EXISTS (SELECT FROM public.currency WHERE code = $1)';
+    CREATE DOMAIN known AS text CHECK (is_known(VALUE));
+    CREATE TABLE t (id int PRIMARY KEY, paid text CHECK (is_known(paid)), owed known);
+    INSERT INTO t VALUES (1, 'EUR', 'EUR')"""
+
+
+def test_a_check_may_read_what_its_tables_owner_may_not(move: Move) -> None:
+    write_past_a_lookup(move, is_back=False)
+
+
+@open_bug("owner-cannot-run-its-check", AssertionError)
+def test_so_it_may_on_the_way_back(move: Move) -> None:
+    write_past_a_lookup(move, is_back=True)
+
+
+def write_past_a_lookup(move: Move, is_back: bool) -> None:
+    ask(move.source, LOOKUP, f"ALTER TABLE t OWNER TO {lesser(move.source)}")
+    move.start()
+    with move.direction(is_back) as move:
+        ask(move.source, "INSERT INTO t VALUES (2, 'EUR', 'EUR')")
+        try:
+            move.catches_up()
+        finally:
+            move.kill()
+            move.run("--abandon")
+
+
+def test_a_superusers_table_lends_nothing_to_a_function_behind_its_domain(move: Move) -> None:
+    role = greedy(move)
     ask(move.source, USES[1], USES[2], "INSERT INTO app.typed VALUES (1)")
     move.start()
     assert is_unharmed(move.target, role)

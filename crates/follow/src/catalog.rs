@@ -7,10 +7,11 @@ use baton_pgoutput::Oid;
 
 use crate::Result;
 use crate::client::Connection;
-use crate::rights::Owner;
+use crate::rights::{Owner, UNSELECT};
 use crate::sql::{IS_USERS, Name, list, literal, parse, quote};
+use crate::trust::{self, Schemas};
 
-const FIRST_USER_OID: Oid = 16_384;
+pub const FIRST_USER_OID: Oid = 16_384;
 /// The stream names the types from here on, and gives a domain's base in its place.
 pub const FIRST_NAMED_TYPE: Oid = 10_000;
 
@@ -101,6 +102,7 @@ const MAY_RUN_CODE: &str = r"EXISTS (
         UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid
         UNION ALL SELECT adbin::text FROM pg_attrdef JOIN pg_attribute ON (adrelid, adnum) = (attrelid, attnum)
             WHERE adrelid = c.oid AND attgenerated <> ''
+        UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = c.oid
         UNION ALL SELECT partexprs::text FROM pg_partitioned_table WHERE partrelid IN (SELECT pg_partition_ancestors(c.oid))
     ) trees (tree) WHERE tree ~ 'COERCE(TODOMAIN|VIAIO)' OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d+)', 'g') called
         JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 10000 OR p.provolatile <> 'i'))";
@@ -110,37 +112,6 @@ const HAS_PLAIN_TYPES: &str = "NOT EXISTS (SELECT FROM pg_attribute JOIN pg_type
     LEFT JOIN pg_type e ON e.oid = t.typelem WHERE attrelid = c.oid AND atttypid >= 10000
         AND (coalesce(e.typtype, t.typtype) <> 'e' OR EXISTS (SELECT FROM pg_cast WHERE ARRAY[castsource, casttarget] && ARRAY[t.oid, e.oid])))";
 
-/// For the chosen tables of superusers: the owners and names of the routines and types that a write may use, at any
-/// depth, and that belong to a lesser role. Baton has no casts that an enum's owner could add.
-async fn lesser_code(
-    server: &mut Connection,
-    chosen: &str,
-) -> Result<BTreeMap<String, [String; 2]>> {
-    let (class, counts) =
-        ("'pg_class'::regclass::oid", if server.is_baton { "t.typtype = 'd'" } else { "true" });
-    let sql = format!(
-        "WITH RECURSIVE edges (class, object, next_class, next) AS MATERIALIZED (
-             SELECT classid, objid, refclassid, refobjid FROM pg_depend
-             WHERE objid >= {FIRST_USER_OID} AND refclassid IN ('pg_proc'::regclass, 'pg_type'::regclass)
-             UNION ALL SELECT refclassid, refobjid, classid, objid FROM pg_depend WHERE objid >= {FIRST_USER_OID} AND deptype IN ('a', 'i')
-                 AND classid IN ({class}, 'pg_constraint'::regclass, 'pg_attrdef'::regclass)),
-         used (root, class, object) AS (
-             SELECT c.oid, {class}, c.oid FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner
-             WHERE c.oid {chosen} AND c.relkind = 'r' AND r.rolsuper
-             UNION SELECT root, next_class, next FROM used JOIN edges USING (class, object))
-         SELECT root, o.rolname, coalesce('function ' || p.proname, 'type ' || t.typname) FROM used
-         LEFT JOIN pg_proc p ON class = 'pg_proc'::regclass AND p.oid = object
-         LEFT JOIN pg_type t ON class = 'pg_type'::regclass AND t.oid = object AND {counts}
-         JOIN pg_roles o ON o.oid = coalesce(p.proowner, t.typowner) WHERE NOT o.rolsuper ORDER BY p.oid NULLS FIRST"
-    );
-    Ok(server
-        .rows(&sql)
-        .await?
-        .into_iter()
-        .map(|[table, owner, code]| (table, [owner, code]))
-        .collect())
-}
-
 /// An expression for a text that differs after any DDL on the table that has this OID.
 fn version(server: &Connection, oid: &str) -> String {
     let parts = [
@@ -149,6 +120,7 @@ fn version(server: &Connection, oid: &str) -> String {
         ("pg_constraint", "conrelid"),
         ("pg_attrdef", "adrelid"),
         ("pg_rewrite", "ev_class"),
+        ("pg_statistic_ext", "stxrelid"),
     ];
     let parts = parts.map(|(catalog, table)| {
         format!("ARRAY(SELECT xmin::text FROM {catalog} WHERE {table} = c.oid ORDER BY 1)")
@@ -375,36 +347,43 @@ impl Shape {
         let lacks_usage = "EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
             WHERE attrelid = c.oid AND NOT has_schema_privilege(r.oid, t.typnamespace, 'USAGE'))";
         let code = match server.is_baton {
-            true => "false, false, false".into(),
+            true => "false, false".into(),
             false => format!(
-                "NOT r.rolsuper, NOT r.rolsuper AND ({MAY_RUN_CODE} OR NOT (({is_forced} OR {lacks_usage}) AND {HAS_PLAIN_TYPES})
+                "NOT r.rolsuper AND ({MAY_RUN_CODE} OR NOT (({is_forced} OR {lacks_usage}) AND {HAS_PLAIN_TYPES})
                      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 10000)), {is_forced}"
             ),
         };
-        let mut lesser = lesser_code(server, chosen).await?;
+        let (uses, mut schemas) = (trust::uses(server, chosen).await?, None);
         let sql = format!(
-            "SELECT c.oid, n.nspname, c.relname, c.relkind, r.oid, r.rolname, {code}
+            "SELECT c.oid, n.nspname, c.relname, c.relkind, r.oid, r.rolname, r.rolsuper, {code}
              FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_roles r ON r.oid = c.relowner
              WHERE c.oid {chosen} AND c.relkind IN ('r', 'p')"
         );
         let mut named = BTreeMap::new();
-        for [oid, schema, name, kind, role, owner, is_lesser, runs_code, is_forced] in
+        for [oid, schema, name, kind, role, owner, is_super, runs_code, is_forced] in
             server.rows(&sql).await?
         {
             let mut shape = shapes.remove(&oid).unwrap_or_default();
             shape.oid = parse(&oid)?;
-            (shape.is_partitioned, shape.has_lesser_owner) = (kind == "p", is_lesser == "t");
-            shape.owner =
-                Owner { oid: parse(&role)?, name: owner, needs_wrapping: runs_code == "t" };
+            let (is_superuser, needs_wrapping) = (is_super == "t", runs_code == "t");
+            (shape.is_partitioned, shape.has_lesser_owner) =
+                (kind == "p", !is_superuser && !server.is_baton);
+            shape.owner = Owner {
+                oid: parse(&role)?,
+                name: owner,
+                is_superuser,
+                needs_wrapping,
+                trust: None,
+            };
             if shape.owner.needs_wrapping && is_forced == "t" {
                 shape.hazards.push("its code must run as its owner, whom row security binds on the target: set NO FORCE there meanwhile".into());
             }
-            match lesser.remove(&oid) {
-                Some([owner, _]) if server.is_baton => shape.owner.name = owner,
-                Some([owner, code]) => shape.hazards.push(format!(
-                    "a superuser owns it on the target, and would lend its rights to {owner}, who owns the {code}: give both one owner"
-                )),
-                None => {}
+            if let Some(uses) = uses.get(&oid) {
+                let schemas = match &mut schemas {
+                    Some(read) => read,
+                    none => none.insert(Schemas::read(server).await?),
+                };
+                shape.hazards.extend(shape.owner.settle(server, schemas, uses).await?);
             }
             named.insert(Name { schema, name }, shape);
         }
@@ -418,6 +397,14 @@ impl Shape {
                 column.alias.get_or_insert(std::mem::replace(&mut column.ty, Type::text()));
             }
         }
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|it| it.name == name)
+    }
+
+    pub fn numbered(&self, number: i16) -> Option<&Column> {
+        self.columns.iter().find(|it| it.number == number)
     }
 
     /// The sets of columns that each name one row.
@@ -435,8 +422,17 @@ pub async fn stand_ins(target: &mut Connection) -> Result<Vec<(Name, String)>> {
     Ok(target.rows(sql).await?.into_iter().map(named).collect())
 }
 
+/// It needs an open transaction.
 pub async fn is_empty(server: &mut Connection, table: &Name) -> Result<bool> {
-    Ok(server.run(&format!("SELECT FROM {table} LIMIT 1")).await? == 0)
+    if server.is_baton {
+        return Ok(server.run(&format!("SELECT FROM {table} LIMIT 1")).await? == 0);
+    } else if server.one(&format!("SELECT pg_relation_size({})", literal(table))).await? == ["0"] {
+        return Ok(true);
+    }
+    let owner = Shape::read(server, table).await?.unwrap_or_default().owner;
+    let query = owner.select(server, table, "true", "true").await?;
+    let count = server.run(&format!("{query} LIMIT 1")).await?;
+    server.run(UNSELECT).await.map(|_| count == 0)
 }
 
 impl Type {
@@ -469,6 +465,13 @@ impl Type {
             ("varchar" | "varbit" | "time" | "timestamp" | "timestamptz", _) => is_longer,
             _ => self.modifier == other.modifier,
         }
+    }
+
+    /// Whether this is `text`, and the other's values may get another text from a cast than they have in the stream.
+    pub fn may_misprint(&self, other: &Self) -> bool {
+        const ALIKE: [&str; 9] =
+            ["text", "varchar", "int2", "int4", "int8", "numeric", "uuid", "json", "jsonb"];
+        self.built_in() == "text" && !ALIKE.contains(&other.built_in())
     }
 
     /// Whether a column of this type takes every value of the other, and only pads it.

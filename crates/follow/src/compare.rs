@@ -10,9 +10,10 @@ use std::hash::{BuildHasher, RandomState};
 use futures::future::try_join_all;
 
 use crate::catalog::{self, Listed};
-use crate::client::{Connection, Purpose};
+use crate::client::{Connection, Purpose, Side};
+use crate::rights::{Owner, UNSELECT};
 use crate::source::Snapshot;
-use crate::sql::{abridged, list, literal, quote};
+use crate::sql::{abridged, list, literal};
 use crate::table::{Shapes, Table};
 use crate::{Failure, Follower, Result, schema};
 
@@ -40,8 +41,10 @@ struct Bucket {
 }
 
 /// One table's rows, with the key's columns first.
-struct Reading {
-    sql: String,
+struct Reading<'a> {
+    table: &'a Table,
+    owners: [&'a Owner; 2],
+    columns: Vec<usize>,
     key_width: usize,
     hasher: RandomState,
 }
@@ -52,15 +55,12 @@ impl Verdict {
     }
 }
 
-impl Reading {
-    fn new(table: &Table) -> Self {
+impl<'a> Reading<'a> {
+    fn new(table: &'a Table, owners: [&'a Owner; 2]) -> Self {
         let others = (0..table.columns.len()).filter(|at| !table.key.contains(at));
-        let columns =
-            table.key.iter().copied().chain(others).map(|at| quote(&table.columns[at].name));
-        let sql =
-            format!("COPY (SELECT {} FROM ONLY {}) TO STDOUT", list(columns, ", "), table.name);
+        let columns = table.key.iter().copied().chain(others).collect();
         let key_width = if table.key.is_empty() { table.columns.len() } else { table.key.len() };
-        Self { sql, key_width, hasher: RandomState::new() }
+        Self { table, owners, columns, key_width, hasher: RandomState::new() }
     }
 
     /// Gives `take` each row's bucket, key and hash.
@@ -69,7 +69,8 @@ impl Reading {
         server: &mut Connection,
         mut take: impl FnMut(usize, &[u8], u64),
     ) -> Result<()> {
-        server.start_copy(&self.sql).await?;
+        let owner = self.owners[usize::from(server.side == Side::Target)];
+        self.table.start_reading(server, owner, &self.columns, None).await?;
         while let Some(line) = server.line().await? {
             let length: usize = line
                 .split_inclusive(|byte| *byte == b'\t')
@@ -83,7 +84,7 @@ impl Reading {
                 self.hasher.hash_one(&line[..]),
             );
         }
-        Ok(())
+        server.run(UNSELECT).await.map(drop)
     }
 
     async fn buckets(&self, server: &mut Connection) -> Result<Vec<Bucket>> {
@@ -205,10 +206,11 @@ async fn compare(
     if !listed.hold(source).await? {
         return Err(Failure::passing("the source has truncated or altered it since the snapshot"));
     }
-    let reading = match shapes.table(listed) {
-        Ok(table) => Reading::new(&table),
+    let table = match shapes.table(listed) {
+        Ok(table) => table,
         Err(difference) => return Ok((0, Some(difference.to_string()))),
     };
+    let reading = Reading::new(&table, shapes.owners(&table));
     let buckets: [_; 2] =
         futures::try_join!(reading.buckets(source), reading.buckets(target))?.into();
     let [ours, theirs] = buckets.each_ref().map(|all| all.iter().map(|it| it.rows).sum::<u64>());

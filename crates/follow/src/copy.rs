@@ -14,13 +14,14 @@ use std::time::Duration;
 use baton_pgoutput::{Lsn, Oid};
 use futures::future::try_join_all;
 
-use crate::catalog::{self, Listed};
+use crate::catalog::{self, Listed, Shape};
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
+use crate::pairs::{MEND, Pairs};
 use crate::progress::{Phase, Progress};
-use crate::rights::{AS_NOBODY, LEAVE, WRAPPERS};
+use crate::rights::{LEAVE, Owner, UNSELECT, WRAPPERS};
 use crate::source::{self, Snapshot};
-use crate::sql::{Name, list, literal, parse};
+use crate::sql::{Name, list, literal, parse, quote};
 use crate::table::{Action, Shapes, Table};
 use crate::{Failure, Follower, Outage, Result};
 
@@ -32,6 +33,8 @@ const MESSAGE_BYTES: usize = 64 << 10;
 struct Job {
     listed: Listed,
     table: Table,
+    /// Who runs its code on the source.
+    owner: Owner,
     /// Of the target's table.
     version: String,
     ranges: u64,
@@ -102,8 +105,12 @@ async fn clear(target: &mut Connection, listed: &[Listed]) -> Result<BTreeSet<Oi
         if !catalog::is_empty(target, name).await? {
             let sql =
                 format!("SELECT FROM pg_constraint WHERE confrelid = {}::regclass", literal(name));
-            let verb = if target.run(&sql).await? == 0 { "TRUNCATE" } else { "DELETE FROM" };
-            target.run(&format!("{AS_NOBODY}; {verb} ONLY {name}; {}", list(LEAVE, ";"))).await?;
+            let owner = Shape::read(target, name).await?.unwrap_or_default().owner;
+            let emptying = match target.run(&sql).await? {
+                0 => format!("TRUNCATE ONLY {name}"),
+                _ => owner.emptying(name),
+            };
+            target.run(&emptying).await?;
         }
     }
     Ok(finished)
@@ -120,19 +127,19 @@ async fn job(
     if !catalog::is_empty(target, name).await? {
         stop!("{name} has yet to be copied, and has rows on the target");
     }
-    let pairing = shapes.pairing(name);
+    let (pairing, owner) = (shapes.pairing(name), shapes.owners(&table)[0].clone());
     let (schema, name) = (literal(&name.schema), literal(&name.name));
     target
         .run(&format!("INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name}, NULL, NULL, {pairing})"))
         .await?;
     // Baton's rows have no addresses to split a table by.
     if source.is_baton {
-        return Ok(Job { listed, table, version, ranges: 1, ranges_left: 1.into() });
+        return Ok(Job { listed, table, owner, version, ranges: 1, ranges_left: 1.into() });
     }
     let sql =
         format!("SELECT coalesce(pg_relation_size({oid}), 0) / current_setting('block_size')::int");
     let ranges = parse::<u64>(&source.one::<1>(&sql).await?[0])?.div_ceil(RANGE_BLOCKS).max(1);
-    Ok(Job { listed, table, version, ranges, ranges_left: ranges.into() })
+    Ok(Job { listed, table, owner, version, ranges, ranges_left: ranges.into() })
 }
 
 pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
@@ -229,6 +236,96 @@ fn way_in(table: &Table) -> (String, String, String) {
     (before, rows.into(), format!("{insert} LIMIT 1; DROP TABLE {rows}"))
 }
 
+/// Copies the rows that meet the condition, in the open transactions, and counts them.
+async fn carry(
+    source: &mut Connection,
+    target: &mut Connection,
+    table: &Table,
+    owner: &Owner,
+    condition: Option<&str>,
+) -> Result<u64> {
+    table.start_reading(source, owner, &Vec::from_iter(table.written()), condition).await?;
+    let (before, destination, after) = way_in(table);
+    target.run(&before).await?;
+    target.start_copy(&format!("COPY {destination} FROM STDIN")).await?;
+    let (mut lines, mut rows) = (Vec::with_capacity(2 * MESSAGE_BYTES), 0);
+    loop {
+        let line = source.line().await?;
+        lines.extend_from_slice(line.as_deref().unwrap_or_default());
+        if lines.len() >= MESSAGE_BYTES || line.is_none() {
+            for part in lines.chunks(2 * MESSAGE_BYTES) {
+                target.put(b'd', |out| out.extend_from_slice(part));
+                target.send().await?;
+            }
+            lines.clear();
+        }
+        if line.is_none() {
+            break;
+        }
+        rows += 1;
+    }
+    source.run(UNSELECT).await?;
+    let taken = target.end_copy().await.map_err(|it| table.owner.explain(it))?;
+    if taken != rows {
+        stop!("the source has sent {rows} rows, and the target has taken {taken}");
+    }
+    target.run(&after).await.map(|_| rows).map_err(|it| table.owner.explain(it))
+}
+
+/// Replaces the rows of a table whose changes the stream can't give, in one transaction of the target's.
+pub async fn again(follower: &Follower, progress: &Progress, oid: Oid) -> Result<()> {
+    let mut source = follower.source.connect(Purpose::Reading).await?;
+    let (snapshot, position) = Snapshot::of_slot(follower, None).await?;
+    source::note_copy(&mut source, progress, position).await?;
+    snapshot.enter(&mut source).await?;
+    let listed = catalog::tables(&mut source).await?.into_iter().find(|it| it.oid == oid);
+    let Some(listed) = listed else { return Ok(()) };
+    if !listed.hold(&mut source).await? {
+        return Ok(());
+    }
+    let (name, mut target) = (&listed.name, follower.writer(None).await?);
+    let version = catalog::lock_for_writing(&mut target, "BEGIN", &[name]).await?.concat();
+    let mut shapes = Shapes::read(&mut source, &mut target).await?;
+    shapes.admit(&catalog::stand_ins(&mut target).await?);
+    let (table, theirs) = (shapes.table(&listed)?, &shapes.target[name]);
+    let sql = format!(
+        "SELECT source_oid, target_oid, columns FROM baton_follow.tables WHERE source_oid = {oid} OR target_oid = {}",
+        theirs.oid
+    );
+    for [source_oid, target_oid, recorded] in target.rows(&sql).await? {
+        let is_ours = target_oid == theirs.oid.to_string();
+        if source_oid != oid.to_string()
+            || !is_ours && catalog::name_of(&mut target, &target_oid).await?.is_some()
+        {
+            stop!("{name} is another table on the source than on the target. {MEND}");
+        }
+        let recorded: Pairs = if is_ours { parse(&recorded)? } else { Pairs::default() };
+        let pairs = Pairs::by_name(&shapes.source[name], theirs).0;
+        if let Some(pair) =
+            pairs.iter().find(|it| recorded.contradict(it.number, it.counterpart, theirs))
+        {
+            stop!(
+                "{name} differs: {} is another column on the source than on the target. {MEND}",
+                quote(&pair.name)
+            );
+        }
+    }
+    target.run(&table.owner.emptying(name)).await?;
+    let rows = carry(&mut source, &mut target, &table, shapes.owners(&table)[0], None).await;
+    let rows = rows.map_err(|it| it.during(format_args!("copying {name}")))?;
+    let [schema, own, storage, version] =
+        [&name.schema, &name.name, &listed.storage, &version].map(literal);
+    let record = format!(
+        "DELETE FROM baton_follow.tables WHERE source_oid = {oid};
+         INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {own}, {}, {storage}, {}, {version})",
+        position.0,
+        shapes.pairing(name)
+    );
+    target.run(&record).await?;
+    progress.commit(&mut target).await?;
+    follower.conclude(format_args!("copied {rows} rows"))
+}
+
 impl Copy<'_> {
     /// False if the table can't be read at the snapshot any more, or has been altered on the target. The other tables need not suffer for that.
     async fn range(
@@ -253,6 +350,7 @@ impl Copy<'_> {
                 let mut target = self.follower.writer(sessions.target.take()).await?;
                 if catalog::lock_for_writing(&mut target, "BEGIN", &[&job.table.name]).await?
                     != [&*job.version]
+                    || !job.table.owner.is_still_trusted(&mut target).await?
                 {
                     return Ok(None);
                 }
@@ -291,41 +389,15 @@ impl Copy<'_> {
         if target.run(&record).await? == 0 {
             return target.run("ROLLBACK").await.map(drop);
         }
-        let (name, columns, start) =
-            (&job.table.name, job.table.written_names(), range * RANGE_BLOCKS);
-        let mut blocks = if range == 0 { "true".into() } else { format!("ctid >= '({start},0)'") };
-        if range + 1 < job.ranges {
-            blocks += &format!(" AND ctid < '({},0)'", start + RANGE_BLOCKS);
-        }
-        source
-            .start_copy(&format!(
-                "COPY (SELECT {columns} FROM ONLY {name} WHERE {blocks}) TO STDOUT"
-            ))
-            .await?;
-        let (before, destination, after) = way_in(&job.table);
-        target.run(&before).await?;
-        target.start_copy(&format!("COPY {destination} FROM STDIN")).await?;
-        let (mut lines, mut rows) = (Vec::with_capacity(2 * MESSAGE_BYTES), 0);
-        loop {
-            let line = source.line().await?;
-            lines.extend_from_slice(line.as_deref().unwrap_or_default());
-            if lines.len() >= MESSAGE_BYTES || line.is_none() {
-                for part in lines.chunks(2 * MESSAGE_BYTES) {
-                    target.put(b'd', |out| out.extend_from_slice(part));
-                    target.send().await?;
-                }
-                lines.clear();
-            }
-            if line.is_none() {
-                break;
-            }
-            rows += 1;
-        }
-        let taken = target.end_copy().await?;
-        if taken != rows {
-            stop!("the source has sent {rows} rows, and the target has taken {taken}");
-        }
-        target.run(&after).await?;
+        let bound = |operator, range| {
+            format!("ctid OPERATOR(pg_catalog.{operator}) '({},0)'", range * RANGE_BLOCKS)
+        };
+        let bounds = [
+            (range > 0).then(|| bound(">=", range)),
+            (range + 1 < job.ranges).then(|| bound("<", range + 1)),
+        ];
+        let blocks = Some(list(bounds.iter().flatten(), " AND ")).filter(|it| !it.is_empty());
+        let rows = carry(source, target, &job.table, &job.owner, blocks.as_deref()).await?;
         self.progress.commit(target).await?;
         self.rows.update(|count| count + rows);
         Ok(())

@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display};
 
+use baton_pgoutput::Oid;
+
 pub type Result<T> = std::result::Result<T, Failure>;
 
 #[derive(Debug)]
@@ -10,6 +12,8 @@ pub struct Failure {
     /// The SQLSTATE, if a server has refused something.
     code: Option<String>,
     is_passing: bool,
+    /// The source's table, if the stream can't give its rows, and [a new copy](crate::copy::again) would.
+    pub(crate) stale_table: Option<Oid>,
 }
 
 /// Returns a failure that only the operator can mend.
@@ -22,18 +26,22 @@ const CONFLICTS: [&str; 3] = ["40001", "40P01", "55P03"];
 
 impl Failure {
     pub(crate) fn lasting(message: impl Display) -> Self {
-        Self { message: message.to_string(), code: None, is_passing: false }
+        Self { message: message.to_string(), code: None, is_passing: false, stale_table: None }
     }
 
     pub(crate) fn passing(message: impl Display) -> Self {
         Self { is_passing: true, ..Self::lasting(message) }
     }
 
+    pub(crate) fn stale(table: Oid, message: impl Display) -> Self {
+        Self { stale_table: Some(table), ..Self::lasting(message) }
+    }
+
     pub(crate) fn from_server(code: String, message: String) -> Self {
         let classes = ["08", "40", "53", "57"];
         let is_passing = classes.iter().any(|class| code.starts_with(class)) && code != "08P01"
             || ["55006", "55P03"].contains(&&*code);
-        Self { message, code: Some(code), is_passing }
+        Self { message, code: Some(code), is_passing, stale_table: None }
     }
 
     pub(crate) fn is_passing(&self) -> bool {

@@ -62,11 +62,11 @@ fn in_use(evidence: &str) -> Result<()> {
 }
 
 impl Stillness {
-    async fn read(source: &mut Connection) -> Result<Self> {
+    async fn read(source: &mut Connection, outline: Outline) -> Result<Self> {
         Ok(Self {
             start: source::mark(source).await?,
             sequences: Sequences::read(source).await?,
-            outline: Outline::read(source).await?,
+            outline,
             tables: storage(source).await?,
         })
     }
@@ -107,16 +107,14 @@ impl Stillness {
     }
 }
 
-/// Finds what the stream can't show: DDL, and the rows that DDL has changed.
-async fn differences(
+/// Returns the source's, unless the target's differs in ways that aren't accepted.
+async fn common_outline(
     follower: &Follower,
     source: &mut Connection,
     target: &mut Connection,
-    outline: &Outline,
-) -> Result<Vec<String>> {
-    let Goal::Finish { compares, accepts_schema, .. } = follower.options.goal else {
-        unreachable!("it is finishing")
-    };
+) -> Result<Outline> {
+    let accepts_schema = matches!(follower.options.goal, Goal::Finish { accepts_schema: true, .. });
+    let outline = Outline::read(source).await?;
     let (accepted, new) = outline.sorted_differences(source, target).await?;
     if !new.is_empty() && !accepts_schema {
         stop!(
@@ -125,6 +123,16 @@ async fn differences(
         );
     }
     schema::note_accepted(follower, accepted.iter().chain(&new));
+    Ok(outline)
+}
+
+/// Finds what the stream can't show, which is the rows that DDL has changed.
+async fn differences(
+    follower: &Follower,
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<Vec<String>> {
+    let compares = matches!(follower.options.goal, Goal::Finish { compares: true, .. });
     let mut altered = schema::altered_tables(source, target).await?;
     // The target may print a text otherwise once it has read it as its own type.
     let stand_ins = catalog::stand_ins(target).await?;
@@ -175,11 +183,14 @@ async fn verify(
     source: &mut Connection,
     way_back: &Cell<Option<i32>>,
 ) -> Result<Vec<String>> {
-    let (began, still) = (Instant::now(), Stillness::read(source).await?);
     standing.started.notified().await;
-    standing.reach(still.start).await;
+    standing.reach(source::mark(source).await?).await;
     let mut target = follower.target.connect(Purpose::Reading).await?;
-    let differences = differences(follower, source, &mut target, &still.outline).await?;
+    // This comes first, since it can fire an event trigger that draws from a sequence.
+    let outline = common_outline(follower, source, &mut target).await?;
+    let (began, still) = (Instant::now(), Stillness::read(source, outline).await?);
+    standing.reach(still.start).await;
+    let differences = differences(follower, source, &mut target).await?;
     let sequences = sequence_setting(follower, &mut target, &still.sequences).await?;
 
     let last_write = last_write(&mut target).await?;

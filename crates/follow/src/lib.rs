@@ -20,6 +20,7 @@ mod compare;
 mod copy;
 mod failure;
 mod finish;
+mod pairs;
 mod progress;
 mod promotion;
 mod record;
@@ -29,6 +30,7 @@ mod sequences;
 mod source;
 mod sql;
 mod table;
+mod trust;
 mod turn;
 mod watch;
 
@@ -256,6 +258,7 @@ impl Follower {
             if progress.phase == Phase::Copying {
                 copy::copy(self, &mut progress).await?;
             }
+            self.level_tables(&mut progress).await?;
             if progress.phase == Phase::Building {
                 self.build(&mut progress).await?;
             }
@@ -269,15 +272,21 @@ impl Follower {
         }
     }
 
-    /// Constraints hold only once all tables have reached the moment of the last that was copied.
-    async fn build(&self, progress: &mut Progress) -> Result<()> {
+    /// The target shows one commit, and constraints hold, only once all tables have reached the moment of the last
+    /// that was copied.
+    async fn level_tables(&self, progress: &mut Progress) -> Result<()> {
         let (standing, last) = (Standing::new(progress), copy::last_position(self).await?);
         if last > progress.position {
             self.say("bringing the tables that were copied first up to the others");
             apply(self, progress, &standing, Some(last)).await?;
+            progress.position = standing.position();
         }
+        Ok(())
+    }
+
+    async fn build(&self, progress: &mut Progress) -> Result<()> {
         schema::build(self, progress).await?;
-        (progress.phase, progress.position) = (Phase::Following, standing.position());
+        progress.phase = Phase::Following;
         let mut target = self.writer(None).await?;
         target.run("BEGIN").await?;
         schema::record_target_versions(&mut target).await?;

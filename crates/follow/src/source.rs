@@ -54,9 +54,10 @@ impl Snapshot {
 
     /// Begins a transaction that reads at it.
     pub async fn enter(&self, session: &mut Connection) -> Result<()> {
-        let name = literal(&self.name);
+        // PostgreSQL makes temporary objects for us.
+        let (name, mode) = (literal(&self.name), if session.is_baton { "READ ONLY" } else { "" });
         let sql = format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}; {AS_NOBODY}"
+            "BEGIN ISOLATION LEVEL REPEATABLE READ {mode}; SET TRANSACTION SNAPSHOT {name}; {AS_NOBODY}"
         );
         // It is refused only if its holder has gone.
         session.run(&sql).await.map(drop).map_err(Failure::passing)
@@ -114,7 +115,8 @@ pub async fn note_copy(source: &mut Connection, progress: &Progress, position: L
 
 async fn noted_copy(source: &mut Connection, progress: &Progress) -> Result<Lsn> {
     let sql = format!(
-        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = '{}'",
+        "SELECT description FROM pg_publication p JOIN pg_description ON objoid = p.oid
+         WHERE classoid = 'pg_publication'::regclass AND pubname = '{}'",
         progress.name()
     );
     Ok(source.rows::<1>(&sql).await?.concat().concat().parse().unwrap_or_default())

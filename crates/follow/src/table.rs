@@ -9,8 +9,9 @@ use crate::Result;
 use crate::catalog::{Column, Kind, Listed, Shape, Type};
 use crate::client::{Connection, Parameter};
 use crate::failure::stop;
+use crate::pairs::Pairs;
 use crate::rights::Owner;
-use crate::sql::{Name, list, quote};
+use crate::sql::{Name, list, literal, quote};
 
 /// A table as the source has it, or had it at some point of the stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,7 +87,7 @@ pub type Row<'a> = Vec<Datum<'a>>;
 
 /// All tables of both sides.
 pub struct Shapes {
-    source: BTreeMap<Name, Shape>,
+    pub source: BTreeMap<Name, Shape>,
     pub target: BTreeMap<Name, Shape>,
 }
 
@@ -120,15 +121,12 @@ impl Shapes {
     /// The values of `target_oid` and `columns` in the record, which pair a table and its columns by their names.
     pub fn pairing(&self, name: &Name) -> String {
         let Some(target) = self.target.get(name) else { return "NULL, NULL".into() };
-        let pair = |ours: &Column| {
-            let theirs = target.columns.iter().find(|it| it.name == ours.name)?;
-            Some(format!("{}:{}", ours.number, theirs.number))
-        };
-        format!(
-            "{}, '{}'",
-            target.oid,
-            list(self.source[name].columns.iter().filter_map(pair), " ")
-        )
+        format!("{}, {}", target.oid, literal(Pairs::by_name(&self.source[name], target)))
+    }
+
+    /// Who runs the table's code on the source, and on the target.
+    pub fn owners(&self, table: &Table) -> [&Owner; 2] {
+        [&self.source, &self.target].map(|side| &side[&table.name].owner)
     }
 
     pub fn table(&self, Listed { oid, name, .. }: &Listed) -> Result<Table> {
@@ -205,6 +203,30 @@ impl Table {
         owner.needs_wrapping |= target.has_lesser_owner
             && target.columns.iter().any(|it| it.kind != Kind::Generated && !columns.contains(it));
         Ok(Self { oid: source.oid, name, columns, key, has_whole_rows, has_other_keys, owner })
+    }
+
+    /// Starts to read some columns of the rows, or of those that meet a condition, as [`Owner::select`] does.
+    pub async fn start_reading(
+        &self,
+        server: &mut Connection,
+        owner: &Owner,
+        columns: &[usize],
+        condition: Option<&str>,
+    ) -> Result<()> {
+        let (name, names) = (&self.name, list(columns.iter().map(|at| self.column(*at)), ", "));
+        let needs_plan = server.is_baton
+            || condition.is_some()
+            || columns.iter().any(|at| self.columns[*at].kind == Kind::Generated);
+        let rows = match needs_plan {
+            true => format!(
+                "({})",
+                owner.select(server, name, &names, condition.unwrap_or("true")).await?
+            ),
+            false => {
+                server.run("SAVEPOINT selecting").await.map(|_| format!("{name} ({names})"))?
+            }
+        };
+        server.start_copy(&format!("COPY {rows} TO STDOUT")).await
     }
 
     /// The columns that take values.

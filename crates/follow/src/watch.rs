@@ -11,6 +11,7 @@ use crate::apply::Standing;
 use crate::client::{Connection, Purpose};
 use crate::progress::{Commit, Progress};
 use crate::promotion::Keeper;
+use crate::schema::Outline;
 use crate::sql::parse;
 use crate::turn::Turns;
 use crate::{Follower, Result, schema, source};
@@ -72,10 +73,16 @@ async fn lag(source: &mut Connection, standing: &Standing, rate: f64) -> Result<
 /// Says once what would keep the move from being finished, or make that slow. It is no reason to stop, since the
 /// operator may be half way through a migration.
 async fn note_ddl(follower: &Follower) -> Infallible {
-    let look = async || {
+    let mut compared = (None, Vec::new());
+    let mut look = async || {
         let mut source = follower.source.connect(Purpose::Reading).await?;
         let mut target = follower.target.connect(Purpose::Reading).await?;
-        let mut notes = schema::new_differences(&mut source, &mut target).await?;
+        let outlines = Some([Outline::read(&mut source).await?, Outline::read(&mut target).await?]);
+        // To compare expressions leaves dead rows in PostgreSQL's catalogs.
+        if outlines != compared.0 {
+            compared = (outlines, schema::new_differences(&mut source, &mut target).await?);
+        }
+        let mut notes = compared.1.clone();
         for table in schema::altered_tables(&mut source, &mut target).await? {
             notes.push(format!(
                 "{} is new, altered or rewritten, or is otherwise in doubt: run --compare",

@@ -53,6 +53,9 @@ pub trait Environment: Context + baton_spill::Owner {
     /// Whether the definitions that are being made are those of an earlier release.
     fn is_upgrading(&self) -> bool;
 
+    /// Whether users' routines would run with other rights than the session's, which lends them none.
+    fn confines_code(&self) -> bool;
+
     /// A guess at whether all nodes draw this sequence's values in one order.
     fn seems_ordered(&self, sequence: Oid) -> bool;
 

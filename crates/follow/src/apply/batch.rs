@@ -51,7 +51,7 @@ pub struct Cutter {
     tables: BTreeMap<Oid, Rc<Described>>,
     /// A table's copy has the transactions that committed before its position.
     copied_at: BTreeMap<Oid, Lsn>,
-    /// The last of those. Any other table that was written to before then had been dropped by then.
+    /// The end of the first copy, which is kept as that of table 0. Any other table that was written to before then had been dropped by then.
     last_copy: Option<Lsn>,
     /// No transaction that commits here or later is taken.
     limit: Lsn,
@@ -148,7 +148,7 @@ impl Cutter {
         Self {
             types,
             tables,
-            last_copy: copied_at.values().max().copied(),
+            last_copy: copied_at.get(&0).copied(),
             copied_at,
             limit,
             position,

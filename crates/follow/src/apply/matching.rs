@@ -3,16 +3,13 @@
 //! Names lead there, but DDL can give a name to another table or column, and reaches the two sides at different
 //! times. So the record pairs each of the source's tables with one of the target's, and their columns too.
 
-use std::collections::BTreeMap;
-
-use crate::Result;
 use crate::catalog::{self, Column, FIRST_NAMED_TYPE, Kind, Shape};
 use crate::client::Connection;
 use crate::failure::stop;
+use crate::pairs::{MEND, Pair, Pairs};
 use crate::sql::{list, literal, parse, quote};
 use crate::table::{Described, Table};
-
-const MEND: &str = "Make the same change of names on the target";
+use crate::{Failure, Result};
 
 /// `None` if the source has since dropped the table, and the target has none for it. Otherwise it is locked, and
 /// comes with its version.
@@ -63,8 +60,13 @@ pub async fn find(
         stop!("the target has no table {name}")
     };
     shape.admit(&name, &catalog::stand_ins(target).await?);
-    let now = now.map(|it| it.1).unwrap_or_default();
-    let described = Described { name, ..completed(source, described, &now, &shape).await? };
+    let mut described = Described { name, ..with_base_types(source, described).await? };
+    let mut pairs = if paired == shape.oid.to_string() { parse(&pairs)? } else { Pairs::default() };
+    let now = now.map(|it| it.1);
+    if let Some(now) = &now {
+        pairs = rename_for_target(&mut described, &pairs, now, &mut shape)?;
+    }
+    note_generated(&mut described, &now.unwrap_or_default(), &shape)?;
     let (table, name) = (Table::new(&described, Some(&shape))?, &described.name);
     if record.is_none() {
         if !catalog::is_empty(target, name).await? {
@@ -73,8 +75,7 @@ pub async fn find(
         let names = list([&name.schema, &name.name].map(literal), ", ");
         target.run(&format!("INSERT INTO baton_follow.tables VALUES ({oid}, {names}, 0)")).await?;
     }
-    let pairs = if paired == shape.oid.to_string() { &pairs } else { "" };
-    let (pairs, own) = (literal(column_pairs(&described, &now, &shape, pairs)?), shape.oid);
+    let (pairs, own) = (literal(pairs), shape.oid);
     let sql = format!(
         "UPDATE baton_follow.tables SET target_oid = {own}, columns = {pairs}
          WHERE source_oid = {oid} AND (target_oid, columns) IS DISTINCT FROM ({own}, {pairs})"
@@ -82,62 +83,74 @@ pub async fn find(
     target.run(&sql).await.map(|_| Some((table, version)))
 }
 
-/// Adds to the `recorded` pairs of the columns' numbers, and fails if a name has gone to another column on one side.
-/// The stream has no numbers, so the source's are known only if it has `now` done no more than add columns.
-fn column_pairs(
-    described: &Described,
+/// Gives each column its number, and the name of its counterpart, and returns the pairs for the record. It fails if
+/// a name has gone to another column on one side. The `target` gets a column that takes no values for each that
+/// both sides have dropped.
+fn rename_for_target(
+    described: &mut Described,
+    recorded: &Pairs,
     now: &Shape,
-    target: &Shape,
-    recorded: &str,
-) -> Result<String> {
-    let is_described = |it: &Column| described.columns.iter().any(|own| own.name == it.name);
-    let sent = Vec::from_iter(
-        now.columns.iter().filter(|it| it.kind != Kind::Generated || is_described(it)),
-    );
-    if !sent
-        .iter()
-        .map(|it| &it.name)
-        .take(described.columns.len())
-        .eq(described.columns.iter().map(|it| &it.name))
-    {
-        return Ok(recorded.into());
-    }
-    let numbers = recorded.split(' ').filter_map(|it| it.split_once(':'));
-    let mut pairs = numbers
-        .map(|(ours, theirs)| Ok((parse(ours)?, parse(theirs)?)))
-        .collect::<Result<BTreeMap<i16, i16>>>()?;
-    pairs.retain(|_, theirs| target.columns.iter().any(|it| it.number == *theirs));
-    for ours in &sent[..described.columns.len()] {
-        let Some(theirs) = target.columns.iter().find(|it| it.name == ours.name) else { continue };
-        if pairs.iter().any(|(one, other)| (*one == ours.number) != (*other == theirs.number)) {
+    target: &mut Shape,
+) -> Result<Pairs> {
+    let Described { oid, name: table, columns, key, .. } = described;
+    let stale = |cause: &str| Failure::stale(*oid, format_args!("{table} has changes {cause}"));
+    let numbers = recorded
+        .numbers(&Vec::from_iter(columns.iter().map(|it| &*it.name)), now)
+        .ok_or_else(|| stale("that may be from before or after a column was replaced"))?;
+    // Those that aren't sent stay as they are.
+    let mut pairs = recorded.clone();
+    pairs.0.retain(|it| {
+        it.is_generated && !numbers.contains(&it.number) && now.numbered(it.number).is_some()
+    });
+    for (at, (ours, number)) in columns.iter_mut().zip(numbers).enumerate() {
+        let (today, pair) = (now.numbered(number), recorded.of(number));
+        let counterpart = pair.and_then(|it| target.numbered(it.counterpart));
+        let theirs = match (today, pair) {
+            (Some(today), _) if today.name == ours.name => target.named(&ours.name),
+            // The source has renamed or dropped it since, so the target need not have this name for it any more.
+            _ if counterpart.is_some() => counterpart,
+            (Some(today), _) => target.named(&today.name).or(target.named(&ours.name)),
+            (None, _) if key.as_ref().is_some_and(|key| key.contains(&at)) => {
+                return Err(stale("that name their rows by a column that has been dropped"));
+            }
+            (None, pair) => {
+                pairs.0.extend(pair.cloned());
+                (ours.name, ours.number, ours.kind) = (format!("\0{number}"), 0, Kind::Generated);
+                target.columns.push(ours.clone());
+                continue;
+            }
+        };
+        let (shown, Some(theirs)) = (quote(&ours.name), theirs) else { continue };
+        if recorded.contradict(number, theirs.number, target) {
             stop!(
-                "{} differs: {} is another column on the source than on the target. {MEND}",
-                described.name,
-                quote(&ours.name)
+                "{table} differs: {shown} is another column on the source than on the target. {MEND}"
             );
         }
-        pairs.insert(ours.number, theirs.number);
+        ours.number = number;
+        let is_generated = today.is_some_and(|it| it.kind == Kind::Generated);
+        let new = Pair { is_generated, ..Pair::new(ours, theirs) };
+        if new.has_stand_in && counterpart.is_some() && pair.is_some_and(|it| !it.has_stand_in) {
+            if today.is_some_and(|it| it.ty != ours.ty) {
+                return Err(stale(&format!("from before its column {shown} got another type")));
+            } else if today.is_some() {
+                stop!(
+                    "{table} differs: its column {shown} is {} on the source, and has become text on the target. \
+                     Make the same change on the source",
+                    ours.ty
+                );
+            }
+        }
+        pairs.0.push(new);
+        ours.name.clone_from(&theirs.name);
     }
-    Ok(list(pairs.iter().map(|(ours, theirs)| format!("{ours}:{theirs}")), " "))
+    pairs.0.sort_by_key(|it| it.number);
+    Ok(pairs)
 }
 
-/// Adds what the stream leaves out, and the source's catalogs still know `now`: the modifier of a domain, which
-/// never changes, and whether a column is generated.
-async fn completed(
-    source: &mut Connection,
-    described: &Described,
-    now: &Shape,
-    target: &Shape,
-) -> Result<Described> {
+/// Adds the modifier of a domain, which the stream leaves out, and which never changes.
+async fn with_base_types(source: &mut Connection, described: &Described) -> Result<Described> {
     let mut described = described.clone();
-    let kind_in = |shape: &Shape, name: &str| {
-        shape.columns.iter().find(|it| it.name == name).map(|it| it.kind)
-    };
     for (column, &oid) in described.columns.iter_mut().zip(described.types.iter().flatten()) {
-        // The sides may be changed in either order, but a value that wasn't computed must not be.
-        if kind_in(target, &column.name) == Some(Kind::Generated) {
-            column.kind = kind_in(now, &column.name).unwrap_or(Kind::Generated);
-        }
         if oid < FIRST_NAMED_TYPE {
             continue;
         }
@@ -150,9 +163,21 @@ async fn completed(
             }
         }
     }
-    for column in now.columns.iter().filter(|it| it.kind == Kind::Generated) {
-        let is_sent = described.columns.iter().any(|it| it.name == column.name);
-        if !is_sent && kind_in(target, &column.name).is_some_and(|it| it != Kind::Generated) {
+    Ok(described)
+}
+
+/// Adds which columns are generated, as far as the source's catalogs still know that `now`.
+fn note_generated(described: &mut Described, now: &Shape, target: &Shape) -> Result<()> {
+    let is_generated = |it: &Column| it.kind == Kind::Generated;
+    // The sides may be changed in either order, but a value that wasn't computed must not be.
+    for column in &mut described.columns {
+        if target.named(&column.name).is_some_and(is_generated) {
+            column.kind = now.numbered(column.number).map_or(Kind::Generated, |it| it.kind);
+        }
+    }
+    for column in now.columns.iter().filter(|it| is_generated(it)) {
+        let is_sent = described.columns.iter().any(|it| it.number == column.number);
+        if !is_sent && target.named(&column.name).is_some_and(|it| !is_generated(it)) {
             stop!(
                 "{} differs: its column {} is generated only on the source",
                 described.name,
@@ -160,5 +185,5 @@ async fn completed(
             );
         }
     }
-    Ok(described)
+    Ok(())
 }

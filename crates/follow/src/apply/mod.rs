@@ -35,7 +35,7 @@ use crate::failure::stop;
 use crate::progress::{Commit, Progress, overtaken};
 use crate::sql::Name;
 use crate::table::{Form, Statement};
-use crate::{Failure, Follower, Outage, Result};
+use crate::{Failure, Follower, Outage, Result, copy};
 
 /// A batch may wait for a value of a unique key that a later one holds, while that waits for its turn. No server
 /// can see this deadlock.
@@ -115,7 +115,14 @@ pub async fn apply(
         predecessor: None,
         wary_until: Instant::now(),
     };
-    futures::try_join!(stream.run(sender, standing), applier.run(batches)).map(drop)
+    match futures::try_join!(stream.run(sender, standing), applier.run(batches)) {
+        Err(failure) if let Some(table) = failure.stale_table => {
+            follower.say(format_args!("{failure}, so the table is copied anew"));
+            copy::again(follower, progress, table).await?;
+            Err(Failure::passing("a table's new copy is ahead of the stream"))
+        }
+        ending => ending.map(drop),
+    }
 }
 
 /// The tables that the slot has changes of, from the target's position to the limit. It applies nothing.
@@ -164,7 +171,8 @@ async fn write(target: &mut Connection, queued: usize, statements: &[Statement])
     let refused = replies.counts.len().checked_sub(queued).and_then(|at| statements.get(at));
     match (replies.refusal, refused) {
         (Some(refusal), Some(statement)) if !refusal.is_passing() => {
-            Err(refusal.during(&statement.subject))
+            let refusal = refusal.during(&statement.subject);
+            Err(statement.owner.iter().fold(refusal, |it, owner| owner.explain(it)))
         }
         (Some(refusal), _) => Err(refusal),
         (None, Some(statement)) => stop!("{}: the target has not answered", statement.subject),
@@ -357,7 +365,8 @@ impl Applier<'_> {
     }
 
     fn stopped_by(&self, failure: Failure) -> Failure {
-        if failure.is_passing() || failure.to_string() == overtaken().to_string() {
+        let is_overtaken = failure.to_string() == overtaken().to_string();
+        if failure.is_passing() || failure.stale_table.is_some() || is_overtaken {
             return failure;
         }
         let position = self.standing.position();

@@ -33,7 +33,8 @@ impl Replay {
     }
 
     pub fn commit(&mut self, commit: Commit) {
-        if std::mem::take(&mut self.has_changes) {
+        // Its table may have been copied anew since.
+        if std::mem::take(&mut self.has_changes) || self.applied == Some(commit) {
             self.replayed = Some(commit);
         }
     }

@@ -10,7 +10,7 @@ use super::batch::Change;
 use super::matching;
 use super::reduce::{Reduction, Write, fingerprint};
 use crate::client::{Connection, Purpose};
-use crate::rights::framed;
+use crate::rights::{Owner, framed};
 use crate::sql::{Name, list};
 use crate::table::{Action, Described, Form, Statement, Table};
 use crate::{Failure, Follower, Result, catalog};
@@ -32,14 +32,18 @@ pub struct Tables {
 
 /// The target's tables that a batch writes to, with the versions that its statements were made for. The target's
 /// DDL brings no new description, so every batch looks.
-pub struct Guard(Vec<(Name, String)>);
+pub struct Guard(Vec<(Name, String, Owner)>);
 
 impl Guard {
     /// `begin` starts the batch's transaction.
     pub async fn enter(&self, target: &mut Connection, begin: &str) -> Result<()> {
         let names = Vec::from_iter(self.0.iter().map(|it| &it.0));
         let versions = catalog::lock_for_writing(target, begin, &names).await?;
-        match self.0.iter().map(|it| &it.1).eq(&versions) {
+        let mut holds = self.0.iter().map(|it| &it.1).eq(&versions);
+        for (.., owner) in &self.0 {
+            holds = holds && owner.is_still_trusted(target).await?;
+        }
+        match holds {
             true => Ok(()),
             false => Err(Failure::lasting("a table has been altered on the target")),
         }
@@ -71,9 +75,10 @@ pub struct Plan {
 impl Matched {
     /// Whether the target's table is as it was. If so, it is locked.
     async fn holds(&self, target: &mut Connection) -> Result<bool> {
-        let Some((Table { name, .. }, version)) = &self.table else { return Ok(true) };
+        let Some((Table { name, owner, .. }, version)) = &self.table else { return Ok(true) };
         Ok(catalog::oid_of(target, name).await?.is_some()
-            && catalog::lock_for_writing(target, "", &[name]).await? == [&**version])
+            && catalog::lock_for_writing(target, "", &[name]).await? == [&**version]
+            && owner.is_still_trusted(target).await?)
     }
 }
 
@@ -177,13 +182,9 @@ impl Tables {
                     statements.push(Statement::plain(format!("TRUNCATE {only}"), subject));
                 }
                 // A foreign key may refuse the other, since the stream doesn't name the partitioned table that has it.
-                Form::Singly => statements.extend(tables.iter().map(|it| {
-                    let owner = Some(it.owner.clone()).filter(|it| !it.needs_wrapping);
-                    Statement {
-                        owner,
-                        ..Statement::plain(format!("DELETE FROM ONLY {}", it.name), &subject)
-                    }
-                })),
+                Form::Singly => {
+                    statements.extend(tables.iter().map(|it| it.owner.deletion(&it.name)))
+                }
             }
         }
         statements.extend(reduction.take().into_iter().map(of));
@@ -217,8 +218,11 @@ impl Tables {
             }
         }
         let matched = descriptions(changes).into_iter().filter_map(|it| self.of(it));
-        let guard =
-            Guard(matched.map(|(table, version)| (table.name.clone(), version.clone())).collect());
+        let guard = Guard(
+            matched
+                .map(|(table, version)| (table.name.clone(), version.clone(), table.owner.clone()))
+                .collect(),
+        );
         Plan { guard, early: framed(early), late: framed(late), footprint }
     }
 }

@@ -4,31 +4,32 @@
 //! is changed. That transaction keeps the tables, and records the steps that come after the rows.
 
 mod bodies;
+mod building;
 mod check;
 mod expressions;
 mod firing;
+mod inert;
 mod outline;
 mod privileges;
 mod script;
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::process::Stdio;
 
-use futures::future::try_join_all;
-
+pub use self::building::{build, require_known_steps};
 pub use self::firing::Firings;
+use self::inert::Stubs;
 pub use self::outline::{Outline, altered_tables, new_differences, record_target_versions};
-use self::script::{Stage, Step};
+use self::script::{Stage, Step, tokens};
 use crate::catalog;
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::Progress;
-use crate::rights::{AS_NOBODY, DATABASES_SETTINGS, LEAVE, Owner, WRAPPERS};
+use crate::rights::{AS_NOBODY, LEAVE};
 use crate::source::{self, Snapshot};
-use crate::sql::{abridged, list, literal, parse, quote};
+use crate::sql::{abridged, list, literal};
 use crate::table::Shapes;
-use crate::{Failure, Follower, Goal, Outage, Result, record};
+use crate::{Failure, Follower, Goal, Result, record};
 
 /// What a statement gets when it names something that an earlier one has failed to make.
 const UNDEFINED: [&str; 5] = ["42P01", "42703", "42704", "42883", "3F000"];
@@ -67,6 +68,9 @@ struct Trial<'a> {
     consequences: usize,
     /// A routine that names a constraint can't be made before that, and nor can what names the routine.
     postponed: Vec<Step>,
+    stubs: Stubs,
+    /// What gives domains their checks, on PostgreSQL.
+    checks: Vec<Step>,
 }
 
 impl Trial<'_> {
@@ -83,7 +87,15 @@ impl Trial<'_> {
 
     /// Whether the target took it.
     async fn step(&mut self, step: &Step) -> Result<bool> {
-        let Some(refusal) = self.refusal(&step.text()).await? else { return Ok(true) };
+        let Some(refusal) = self.refusal(&step.text()).await? else {
+            if step.starts_with(&["CREATE"])
+                && tokens(&step.sql).any(|it| it.eq_ignore_ascii_case("IMMUTABLE"))
+            {
+                self.stubs.extend(self.target).await?;
+            }
+            self.checks.extend(inert::take_checks(self.target, step).await?);
+            return Ok(true);
+        };
         let Step { stage, sql, .. } = step;
         let may_wait = *stage == Stage::First
             && (sql.contains(" ON CONSTRAINT ") || !self.postponed.is_empty());
@@ -97,6 +109,19 @@ impl Trial<'_> {
             self.obstacles.push(format!("{}: {refusal}", abridged(sql)));
         }
         Ok(false)
+    }
+
+    /// The same for a step that may run a domain's checks.
+    async fn confined_step(&mut self, step: &Step) -> Result<bool> {
+        if !self.obstacles.is_empty() {
+            return Ok(false);
+        }
+        match building::confined(self.target, &step.text()).await {
+            Ok((sql, _)) => {
+                self.step(&Step::new(step.stage, format!("{sql}; {}", list(LEAVE, ";")))).await
+            }
+            Err(failure) => Err(failure.during(abridged(&step.sql))),
+        }
     }
 
     /// A dump's routines are made before the tables that they use, so their bodies are examined afterwards.
@@ -193,30 +218,49 @@ pub async fn set_up(
         let mut statements;
         (roles, statements) = check::missing_roles(source, target, &script, &mut obstacles).await?;
         statements.extend(check::database_rights(source, target).await?);
-        steps.splice(..0, statements.into_iter().map(Step::first));
+        steps.splice(..0, statements.into_iter().map(|sql| Step::new(Stage::First, sql)));
     }
 
     // A constant in a definition may be checked by a domain's code.
     target.run(AS_NOBODY).await?;
-    let mut trial = Trial { target, obstacles: Vec::new(), consequences: 0, postponed: Vec::new() };
+    let (obstacles_found, postponed, stubs, checks) = Default::default();
+    let mut trial =
+        Trial { target, obstacles: obstacles_found, consequences: 0, postponed, stubs, checks };
+    if !steps.is_empty() {
+        trial.stubs.extend(trial.target).await?;
+    }
     let (first, rest) = steps.split_at(steps.partition_point(|step| step.stage == Stage::First));
     for step in first {
         trial.step(step).await?;
     }
-    if trial.obstacles.is_empty() {
-        trial.tables(source).await?;
-    } else if follower.options.schema.is_none() {
+    let has_tables = trial.obstacles.is_empty();
+    if !has_tables && follower.options.schema.is_none() {
         trial.types(source).await?;
     }
     trial.target.run("SAVEPOINT tables").await?;
     let (mut later, postponed) = (Vec::new(), std::mem::take(&mut trial.postponed));
     let (indexes, rest) = rest.split_at(rest.partition_point(|step| step.stage == Stage::Index));
+    let is_postgres = !trial.target.is_baton;
+    let (last, rest): (Vec<_>, Vec<_>) = rest.iter().partition(|step| {
+        is_postgres && (step.starts_with(&["ALTER", "DOMAIN"]) || step.starts_with(&["COMMENT"]))
+    });
     for step in indexes.iter().chain(&postponed).chain(rest) {
         later.extend(trial.step(step).await?.then_some(step));
     }
-    let accepted = Outline::read(source).await?.differences(source, trial.target).await?;
+    trial.stubs.undo(trial.target).await?;
+    let checks = std::mem::take(&mut trial.checks);
+    for step in checks.iter().chain(last) {
+        later.extend(trial.confined_step(step).await?.then_some(step));
+    }
+    if has_tables {
+        trial.tables(source).await?;
+    }
+    let (ours, theirs) = (Outline::read(source).await?, Outline::read(trial.target).await?);
+    let (_, accepted) = ours.differences(&theirs, [source, trial.target], &BTreeSet::new()).await?;
     trial.built_ins(source).await?;
-    trial.bodies(first).await?;
+    if !is_postgres {
+        trial.bodies(first).await?;
+    }
     source.run("ROLLBACK").await?;
 
     obstacles.append(&mut trial.obstacles);
@@ -232,9 +276,11 @@ pub async fn set_up(
     }
     note_accepted(follower, &accepted);
     if follower.options.goal == Goal::Check {
-        return target.run("ROLLBACK").await.map(drop);
+        return trial.target.run("ROLLBACK").await.map(drop);
     }
+    let Trial { target, stubs, .. } = trial;
     target.run(&format!("ROLLBACK TO tables; {}", list(LEAVE, ";"))).await?;
+    stubs.undo(target).await?;
     Progress::create(target, &identity).await?;
     for (number, step) in later.into_iter().enumerate() {
         let stage = step.stage.min(Stage::Late);
@@ -265,112 +311,4 @@ pub fn note_accepted<'a>(follower: &Follower, differences: impl IntoIterator<Ite
     differences
         .into_iter()
         .for_each(|it| follower.say(format_args!("note: this difference is accepted: {it}")));
-}
-
-/// The numbers and the statements of a stage's steps that have yet to run.
-async fn steps_left(target: &mut Connection, stage: Stage) -> Result<Vec<[String; 2]>> {
-    target.rows(&format!("SELECT number, statement FROM baton_follow.steps WHERE stage = '{stage:?}' ORDER BY number")).await
-}
-
-/// Fails if the record has a step that the schema doesn't have. Those of a [promotion](crate::promotion) are made anew.
-pub async fn require_known_steps(follower: &Follower, target: &mut Connection) -> Result<()> {
-    let is_built = "(SELECT phase IN ('following', 'finished') FROM baton_follow.progress)";
-    target
-        .run(&format!(
-            "DELETE FROM baton_follow.steps WHERE stage NOT IN ('Index', 'Late') OR {is_built}"
-        ))
-        .await?;
-    let stored =
-        [steps_left(target, Stage::Index).await?, steps_left(target, Stage::Late).await?].concat();
-    if stored.is_empty() {
-        return Ok(());
-    }
-    let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
-    let known = BTreeSet::from_iter(
-        script::steps(&script(follower, &snapshot).await?)?.into_iter().map(|it| it.sql),
-    );
-    match stored.iter().find(|[_, sql]| !known.contains(sql)) {
-        Some([number, sql]) => stop!(
-            "step {number} of baton_follow.steps is not in the schema, and a role that is no superuser could have written it: {}. \
-             Delete that row. If the statement is yours, run it once the copy has ended",
-            abridged(sql)
-        ),
-        None => Ok(()),
-    }
-}
-
-/// The step, so that no code that it calls gets our rights. Building an index sees to that by itself.
-async fn confined(target: &mut Connection, sql: &str) -> Result<String> {
-    let Some((catalog, name)) = script::checked(sql) else {
-        return Ok(format!("{AS_NOBODY}; {sql}"));
-    };
-    let (name, column) = (literal(name), if catalog == "type" { "typowner" } else { "relowner" });
-    let owner = format!(
-        "SELECT r.oid, r.rolname FROM pg_{catalog} o JOIN pg_roles r ON r.oid = o.{column} WHERE o.oid = {name}::reg{catalog}"
-    );
-    let [oid, name] = target.one(&owner).await?;
-    Ok(match target.is_baton {
-        true => format!("SET LOCAL baton.run_code_as = {}; {sql}", quote(&name)),
-        false => format!(
-            "{WRAPPERS}; {}",
-            Owner { oid: parse(&oid)?, name, needs_wrapping: true }.wrap(sql, "NULL")
-        ),
-    })
-}
-
-/// Runs a step in the open transaction, unless it has run.
-async fn run_step(target: &mut Connection, [number, sql]: &[String; 2]) -> Result<()> {
-    if target.run(&format!("DELETE FROM baton_follow.steps WHERE number = {number}")).await? == 0 {
-        return Ok(());
-    }
-    let work = format!("step {number} of baton_follow.steps, {}", abridged(sql));
-    let (sql, [path, zone]) =
-        (confined(target, sql).await.map_err(|it| it.during(&work))?, DATABASES_SETTINGS);
-    target.run("SAVEPOINT step").await?;
-    // Under the database's search path its names could mean others' objects, but a function may need that path.
-    let ending = match target.run(&format!("{zone}; {sql}")).await {
-        Err(failure) if failure.has_code(&UNDEFINED) => {
-            target.run(&format!("ROLLBACK TO step; {path}; {zone}; {sql}")).await
-        }
-        ending => ending,
-    };
-    ending.map_err(|failure| failure.during(work))?;
-    target.run(&list(LEAVE, ";")).await.map(drop)
-}
-
-/// Makes the indexes, constraints and triggers.
-pub async fn build(follower: &Follower, progress: &Progress) -> Result<()> {
-    for (stage, jobs) in [(Stage::Index, follower.options.jobs), (Stage::Late, 1)] {
-        let steps =
-            steps_left(&mut follower.target.connect(Purpose::Reading).await?, stage).await?;
-        if !steps.is_empty() {
-            let what = if stage == Stage::Index { "indexes" } else { "constraints and triggers" };
-            follower.say(format_args!("making {what}: {} statements", steps.len()));
-        }
-        let left = RefCell::new(steps.iter());
-        let next = || left.borrow_mut().next();
-        let work = async |_| {
-            let mut kept = None;
-            while let Some(step) = next() {
-                let mut outage = Outage::default();
-                loop {
-                    let attempt = async {
-                        let mut target = follower.writer(kept.take()).await?;
-                        target.run("BEGIN").await?;
-                        run_step(&mut target, step).await?;
-                        progress.commit(&mut target).await.map(|()| target)
-                    };
-                    match attempt.await {
-                        Ok(target) => break kept = Some(target),
-                        Err(failure) => outage.wait_out(follower, failure).await?,
-                    }
-                }
-            }
-            Result::Ok(())
-        };
-        try_join_all((0..jobs).map(work)).await?;
-    }
-    let mut target = follower.writer(None).await?;
-    target.run("RESET search_path").await?;
-    target.run("ANALYZE").await.map(drop)
 }

@@ -148,7 +148,7 @@ impl Outline {
                 format!("{types} WHERE t.typtype = 'd'"),
             ),
             line(
-                &[&format!("'constraint ' || k.conname || ' on ' || {type_name}")],
+                &[&format!("'constraint ' || k.conname || ' on ' || {type_name}"), &flag("NOT k.convalidated", "not valid")],
                 format!("{types} JOIN pg_constraint k ON k.contypid = t.oid WHERE k.contype = 'c'"),
             ),
             line(
@@ -216,13 +216,14 @@ impl Outline {
         })
     }
 
-    /// This is the source's. The target may have plain indexes of its own.
+    /// This is the source's. The target may have plain indexes of its own. It returns the differences that are
+    /// `accepted`, or follow from those, and then the others.
     pub async fn differences(
         &self,
-        source: &mut Connection,
-        session: &mut Connection,
-    ) -> Result<Vec<String>> {
-        let target = Self::read(session).await?;
+        target: &Self,
+        sessions: [&mut Connection; 2],
+        accepted: &BTreeSet<String>,
+    ) -> Result<(Vec<String>, Vec<String>)> {
         let missing =
             self.lines.difference(&target.lines).map(|line| format!("only the source has {line}"));
         let extra = target.lines.difference(&self.lines).filter(|line| !line.starts_with("index "));
@@ -241,9 +242,16 @@ impl Outline {
         }
         found.extend(self.firings.differences(&target.firings));
         found.extend(self.privileges.differences(&target.privileges));
-        let baton = [session, source].into_iter().find(|it| it.is_baton);
-        found.extend(self.expressions.differences(&target.expressions, baton).await?);
-        Ok(found)
+        let (mut old, mut new): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|it| accepted.contains(it));
+        let (postgres, types) =
+            (sessions.into_iter().rfind(|it| !it.is_baton), retypings(accepted));
+        for difference in self.expressions.differences(&target.expressions, postgres).await? {
+            let sentence = difference.to_string();
+            let is_old = accepted.contains(&sentence) || difference.follows_from(&types);
+            if is_old { &mut old } else { &mut new }.push(sentence);
+        }
+        Ok((old, new))
     }
 
     /// Those that the move started with, and the others.
@@ -255,16 +263,29 @@ impl Outline {
         let accepted = BTreeSet::from_iter(
             target.rows::<1>("SELECT difference FROM baton_follow.accepted").await?.concat(),
         );
-        let (old, mut new): (Vec<_>, Vec<_>) = self
-            .differences(source, target)
-            .await?
-            .into_iter()
-            .partition(|it| accepted.contains(it));
+        let theirs = Self::read(target).await?;
+        let (old, mut new) = self.differences(&theirs, [source, target], &accepted).await?;
         let large_objects =
             "SELECT 'only the source has large objects' FROM pg_largeobject_metadata LIMIT 1";
         new.extend(source.rows::<1>(large_objects).await?.concat());
         Ok((old, new))
     }
+}
+
+/// The source's type and the target's, for each column that the differences give two.
+fn retypings(differences: &BTreeSet<String>) -> Vec<[&str; 2]> {
+    let [ours, theirs] = ["source", "target"].map(|side| {
+        let start = format!("only the {side} has column ");
+        let lines = differences.iter().filter_map(|it| it.strip_prefix(&start)?.split_once(' '));
+        BTreeMap::from_iter(lines.map(|(column, rest)| {
+            let flags = [" not null", " generated", " identity", " with a default"];
+            (
+                column,
+                &rest[..flags.iter().filter_map(|it| rest.find(it)).min().unwrap_or(rest.len())],
+            )
+        }))
+    });
+    ours.iter().filter_map(|(column, ty)| Some([*ty, *theirs.get(column)?])).collect()
 }
 
 /// Those that the move did not start with.

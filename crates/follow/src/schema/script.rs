@@ -48,8 +48,13 @@ pub struct Step {
 }
 
 impl Step {
-    pub fn first(sql: String) -> Self {
-        Self { stage: Stage::First, sql, session: Session::default() }
+    pub fn new(stage: Stage, sql: String) -> Self {
+        Self { stage, sql, session: Session::default() }
+    }
+
+    pub fn starts_with(&self, words: &[&str]) -> bool {
+        let mut own = tokens(&self.sql);
+        words.iter().all(|word| own.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
     }
 
     /// The statement under the script's settings, which hold for nothing else.
@@ -163,15 +168,19 @@ fn token(text: &str) -> (usize, bool) {
     }
 }
 
-/// Those that mean something.
-pub fn tokens(mut text: &str) -> impl Iterator<Item = &str> {
-    let all = std::iter::from_fn(move || {
+/// All of the text, each part with whether it means anything.
+pub fn spans(mut text: &str) -> impl Iterator<Item = (&str, bool)> {
+    std::iter::from_fn(move || {
         let (length, counts) = (!text.is_empty()).then(|| token(text))?;
         let (first, rest) = text.split_at(length);
         text = rest;
         Some((first, counts))
-    });
-    all.filter_map(|(token, counts)| counts.then_some(token))
+    })
+}
+
+/// Those that mean something.
+pub fn tokens(text: &str) -> impl Iterator<Item = &str> {
+    spans(text).filter_map(|(token, counts)| counts.then_some(token))
 }
 
 /// The catalog and the name of the table or the domain whose rows the statement runs a check on.
@@ -183,6 +192,21 @@ pub fn checked(sql: &str) -> Option<(&'static str, String)> {
     let kind = (0..add).rfind(|at| is(*at, "ALTER"))? + 1;
     let name = words.get(kind + 1 + usize::from(is(kind + 1, "ONLY"))..add)?.concat();
     Some((if is(kind, "DOMAIN") { "type" } else { "class" }, name))
+}
+
+/// The name of the table that the statement makes an index of.
+pub fn indexed(sql: &str) -> Option<String> {
+    let words = Vec::from_iter(tokens(sql));
+    let is = |at: usize, word: &str| words.get(at).is_some_and(|it| it.eq_ignore_ascii_case(word));
+    let find = |from: usize, word| (from..words.len()).find(|at| is(*at, word));
+    let before = match (0..words.len())
+        .find(|at| is(*at, "CREATE") && (is(at + 1, "INDEX") || is(at + 2, "INDEX")))
+    {
+        Some(create) => find(create, "ON")?,
+        None => find(0, "TABLE").filter(|at| find(*at, "EXCLUDE").is_some())?,
+    };
+    let start = before + 1 + usize::from(is(before + 1, "ONLY"));
+    Some(words.get(start..start + if is(start + 1, ".") { 3 } else { 1 })?.concat())
 }
 
 /// `words` are in upper case, and a qualified name is one of them.
@@ -352,5 +376,11 @@ mod tests {
             Some(("type", "a.b".into()))
         );
         assert_eq!(checked("ALTER TABLE a ADD CONSTRAINT c UNIQUE (d)"), None);
+        assert_eq!(indexed("CREATE UNIQUE INDEX i ON ONLY a.b (f(c))"), Some("a.b".into()));
+        assert_eq!(
+            indexed("alter table a add constraint c exclude (f(d) with =)"),
+            Some("a".into())
+        );
+        assert_eq!(indexed("ALTER INDEX a ATTACH PARTITION b"), None);
     }
 }

@@ -36,6 +36,15 @@ impl DomainRule {
 }
 
 impl<'a> Cx<'a> {
+    /// Whether a replica takes a check for met. Its routines have had the first writer's rights, which they
+    /// can't have here, and may read tables that the replica has yet to fill.
+    pub(super) fn waives(self, check: &Expr) -> bool {
+        let env = self.run.env;
+        env.access().is_replica()
+            && env.confines_code()
+            && check.any(&mut |part| part.as_routine().is_some())
+    }
+
     /// For rules that may wait. A computation remembers what it waited for, so each part gets its own.
     pub(super) async fn constrain(
         self,
@@ -43,7 +52,9 @@ impl<'a> Cx<'a> {
         conditions: &'a [Expr],
         value: Value,
     ) -> Result<Value> {
-        for (rule, condition, part) in tests(rules, conditions, &value) {
+        for (rule, condition, part) in
+            tests(rules, conditions, &value).filter(|it| !self.waives(it.1))
+        {
             rule.judge(self.eval_in(condition, None, part).await?)?;
         }
         Ok(value)

@@ -230,7 +230,7 @@ impl<'a> Writer<'a> {
                 self.require_policies(policies, "").await?;
             }
             self.require_values(row)?;
-            for (name, check) in &rules.checks {
+            for (name, check) in rules.checks.iter().filter(|it| !cx.waives(&it.1)) {
                 self.judge(name, &cx.eval_on(check, row).await?, row)?;
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! While it names a role, each routine and each volatile built-in function that a statement calls runs as that
 //! role, and as confined as an index's function while the index is built. `SET ROLE` would not do, since the code
-//! could undo it.
+//! could undo it. A replica's session then passes over the checks that call routines.
 
 use baton_query::SessionFunction;
 use baton_values::{Result, Value, Volatility, sql_error};
@@ -15,18 +15,22 @@ const SETTING: &str = "baton.run_code_as";
 type Call<'a> = LocalBoxFuture<'a, Result<Value>>;
 
 impl Environment {
-    /// Confines a call, if the session asks for that, until the result is dropped. Code that already runs as
-    /// another role has no say in it.
-    pub(super) fn confine(&self) -> Result<Option<Box<(impl Drop, impl Drop)>>> {
+    /// The role's name, if the session asks for one. Code that already runs as another role has no say in it, but
+    /// a superuser's index is no reason to lend that role's rights.
+    pub(crate) fn confining_role(&self) -> Option<String> {
         let settings = &self.session.settings.borrow().current;
-        let Some(name) = settings.custom(SETTING).filter(|it| !it.is_empty()) else {
-            return Ok(None);
-        };
+        let name = settings.custom(SETTING).filter(|it| !it.is_empty())?;
+        let (access, directory) = (&self.access, self.access.directory());
+        let is_outermost = !access.is_acting()
+            || !self.frames.are_any_open() && directory.is_superuser(access.role());
+        (is_outermost && directory.is_superuser(settings.session_role)).then(|| name.to_owned())
+    }
+
+    /// Confines a call, if the session asks for that, until the result is dropped.
+    pub(super) fn confine(&self) -> Result<Option<Box<(impl Drop, impl Drop)>>> {
+        let Some(name) = self.confining_role() else { return Ok(None) };
         let directory = self.access.directory();
-        if self.access.is_acting() || !directory.is_superuser(settings.session_role) {
-            return Ok(None);
-        }
-        let Some(role) = directory.role_named(name) else {
+        let Some(role) = directory.role_named(&name) else {
             return Err(sql_error!(
                 UNDEFINED_OBJECT,
                 "role \"{name}\" of {SETTING} does not exist"

@@ -545,6 +545,10 @@ impl baton_query::Environment for Environment {
         self.access.is_upgrading()
     }
 
+    fn confines_code(&self) -> bool {
+        self.confining_role().is_some()
+    }
+
     fn seems_ordered(&self, sequence: Oid) -> bool {
         matches!(self.access.last_seen(sequence), Some(Relation::Sequence(it)) if it.counter().ordered)
     }

@@ -54,6 +54,22 @@ fn a_superuser_can_run_code_as_another_role() {
             let said = session.ask(sql).await;
             assert!(said.trim_end_matches(", SELECT 1").ends_with(answer), "{sql}: {said}");
         }
+        let checks = "SET baton.run_code_as = app;
+            CREATE FUNCTION is_app(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT 1 / (who() = ''app'')::int > $1';
+            INSERT INTO t VALUES (1); CREATE INDEX ON t (is_app(n));
+            CREATE DOMAIN small AS int CHECK (is_app(VALUE));
+            CREATE TABLE checked (n int CHECK (is_app(n)), m small CHECK (m < 9))";
+        session.run(checks).await;
+        for (role, row, answer) in [
+            ("origin", "5, 0", "23514"),
+            ("origin", "0, 5", "23514"),
+            ("replica", "5, 5", "INSERT 0 1"),
+            ("replica", "0, 9", "23514"),
+        ] {
+            session.run(&format!("SET session_replication_role = {role}")).await;
+            let said = session.ask(&format!("INSERT INTO checked VALUES ({row})")).await;
+            assert!(said.ends_with(answer), "{row} as {role}: {said}");
+        }
         let mut lesser = node.connect().await;
         lesser.run("SET SESSION AUTHORIZATION app; SET baton.run_code_as = baton").await;
         assert_eq!(lesser.ask("SELECT who()").await, "app, SELECT 1");
