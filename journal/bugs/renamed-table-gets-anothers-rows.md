@@ -16,13 +16,13 @@
 
 The same tester showed that a follower which was behind a swap of columns, or a drop and an addition of one name, wrote the earlier changes by the new names (`late-follower-fills-a-new-column`). The stream has no columns' numbers, but gives the columns in their order. So the record now keeps the last description's numbers and names, and `pairs.rs` finds a new one's from those and the source's present catalog. Each value goes to its column's counterpart, or nowhere if both sides have dropped it.
 
-If the last column was dropped and added again, the descriptions before and after are equal. The table is then copied anew at a later snapshot, in one transaction, and its changes up to there are passed over. A Baton source sends no description for that DDL, so the follower notices at the first write after the target's DDL. With no such write, `--compare` and `--finish` name the rows.
+If the last column was dropped and added again, the descriptions before and after are equal. And a column that has come and gone meanwhile may have had any name. The table is then copied anew at a later snapshot, in one transaction, and its changes up to there are passed over. A Baton source sends no description for that DDL, so the follower notices at the first write after the target's DDL. With no such write, `--compare` and `--finish` name the rows.
 
 | Other design | Why not |
 | --- | --- |
 | Compare the change's transaction ID with that of the column's row in the catalog | IDs are not in the order of commits, and Baton shows none. |
 | Stop | The operator can't tell either. |
 
-The test is `test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones`.
+The test is `test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones`. `test_follow_at_random.py` now falls behind such DDL too, and found the column that comes and goes.
 
 **Cost:** PostgreSQL describes a table again after each `ANALYZE`, and the batch that has that description runs by itself. A table that is copied anew is ahead of the others until the stream has caught up.

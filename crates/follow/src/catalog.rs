@@ -62,6 +62,8 @@ pub enum Kind {
 pub struct Shape {
     pub oid: Oid,
     pub columns: Vec<Column>,
+    /// Of any column, even one that has been dropped.
+    pub last_number: i16,
     /// The columns of each unique index. It is `None` if some rows escape the index, or it has expressions.
     /// The primary key comes first.
     pub unique: Vec<Option<Vec<String>>>,
@@ -320,6 +322,12 @@ impl Shape {
                 operators,
                 kind,
             });
+        }
+        let sql = format!(
+            "SELECT oid, relnatts FROM pg_catalog.pg_class WHERE oid {chosen} AND relkind IN ('r', 'p')"
+        );
+        for [table, count] in server.rows(&sql).await? {
+            shapes.entry(table).or_default().last_number = parse(&count)?;
         }
         let sql = format!(
             "SELECT indrelid, indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL

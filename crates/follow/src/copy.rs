@@ -300,7 +300,7 @@ pub async fn again(follower: &Follower, progress: &Progress, oid: Oid) -> Result
             stop!("{name} is another table on the source than on the target. {MEND}");
         }
         let recorded: Pairs = if is_ours { parse(&recorded)? } else { Pairs::default() };
-        let pairs = Pairs::by_name(&shapes.source[name], theirs).0;
+        let pairs = Pairs::by_name(&shapes.source[name], theirs).all;
         if let Some(pair) =
             pairs.iter().find(|it| recorded.contradict(it.number, it.counterpart, theirs))
         {

@@ -23,9 +23,13 @@ pub struct Pair {
     pub has_stand_in: bool,
 }
 
-/// In the order of their numbers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Pairs(pub Vec<Pair>);
+pub struct Pairs {
+    /// In the order of their numbers.
+    pub all: Vec<Pair>,
+    /// The highest number that the table had given out by then.
+    pub last_number: i16,
+}
 
 impl Pair {
     pub fn new(ours: &Column, theirs: &Column) -> Self {
@@ -42,16 +46,19 @@ impl Pair {
 impl Pairs {
     pub fn by_name(source: &Shape, target: &Shape) -> Self {
         let pair = |ours: &Column| Some(Pair::new(ours, target.named(&ours.name)?));
-        Self(source.columns.iter().filter_map(pair).collect())
+        Self {
+            all: source.columns.iter().filter_map(pair).collect(),
+            last_number: source.last_number,
+        }
     }
 
     pub fn of(&self, number: i16) -> Option<&Pair> {
-        self.0.iter().find(|it| it.number == number)
+        self.all.iter().find(|it| it.number == number)
     }
 
     /// Whether one of the two columns stands for another that the target still has.
     pub fn contradict(&self, ours: i16, theirs: i16, target: &Shape) -> bool {
-        let mut living = self.0.iter().filter(|it| target.numbered(it.counterpart).is_some());
+        let mut living = self.all.iter().filter(|it| target.numbered(it.counterpart).is_some());
         living.any(|it| (it.number == ours) != (it.counterpart == theirs))
     }
 
@@ -64,20 +71,21 @@ impl Pairs {
                 || names.contains(&&*it.name)
         };
         let sent = Vec::from_iter(now.columns.iter().filter(is_sent).map(|it| it.number));
-        let last = self.0.last().map_or(0, |it| it.number);
-        let has_lost_none = self.0.iter().all(|it| now.numbered(it.number).is_some())
-            && (last + 1..)
-                .zip(now.columns.iter().filter(|it| it.number > last))
-                .all(|(at, it)| at == it.number)
-            && now.columns.iter().all(|it| it.kind != Kind::Generated)
-            && self.0.iter().all(|it| !it.is_generated);
-        if has_lost_none && (self.0.len()..=sent.len()).contains(&names.len()) {
+        let last = self.last_number;
+        // A column that has come and gone since may have had any name.
+        let has_no_gap = |end: i16| (last + 1..=end).all(|it| now.numbered(it).is_some());
+        let has_lost_none = has_no_gap(now.last_number)
+            && self.all.iter().all(|it| !it.is_generated && now.numbered(it.number).is_some())
+            && now.columns.iter().all(|it| {
+                it.kind != Kind::Generated && (it.number > last || self.of(it.number).is_some())
+            });
+        if has_lost_none && (self.all.len()..=sent.len()).contains(&names.len()) {
             return Some(sent[..names.len()].into());
         }
-        let then = |name: &str| self.0.iter().find(|it| it.name == name).map(|it| it.number);
+        let then = |name: &str| self.all.iter().find(|it| it.name == name).map(|it| it.number);
         let today = |name: &str| now.named(name).map(|it| it.number);
         let is_possible = |numbers: &Vec<i16>| {
-            let end = numbers.last().map_or(last, |it| last.max(*it));
+            let end = numbers.last().copied().max(self.all.last().map(|it| it.number)).unwrap_or(0);
             numbers.is_sorted_by(|one, next| one < next)
                 && sent.iter().all(|it| *it > end || numbers.contains(it))
         };
@@ -85,9 +93,14 @@ impl Pairs {
             names.iter().map(|it| then(it).or(today(it))).collect(),
             names.iter().map(|it| today(it).or(then(it))).collect(),
         ];
+        let is_sure =
+            |numbers: &Vec<i16>| match numbers.iter().all(|it| now.numbered(*it).is_some()) {
+                true => has_no_gap(numbers.last().copied().unwrap_or(0)),
+                false => has_no_gap(now.last_number),
+            };
         match readings.map(|it| it.filter(is_possible)) {
             [Some(one), Some(other)] if one != other => None,
-            [one, other] => one.or(other),
+            [one, other] => one.or(other).filter(is_sure),
         }
     }
 }
@@ -99,7 +112,7 @@ impl Display for Pairs {
             let name = name.replace('%', "%25").replace(' ', "%20");
             format!("{number}:{counterpart}:{is_generated}:{has_stand_in}:{name}")
         };
-        f.write_str(&list(self.0.iter().map(text), " "))
+        write!(f, "{} {}", self.last_number, list(self.all.iter().map(text), " "))
     }
 }
 
@@ -117,7 +130,9 @@ impl FromStr for Pairs {
                 name: parts.next()?.replace("%20", " ").replace("%25", "%"),
             })
         };
-        text.split_terminator(' ').map(pair).collect::<Option<_>>().map(Self).ok_or(())
+        let (last_number, all) = text.split_once(' ').ok_or(())?;
+        let all = all.split_terminator(' ').map(pair).collect::<Option<_>>().ok_or(())?;
+        Ok(Self { all, last_number: last_number.parse().or(Err(()))? })
     }
 }
 
@@ -137,7 +152,7 @@ mod tests {
             kind: if name.is_uppercase() { Kind::Generated } else { Kind::Plain },
         };
         let columns = (1..).zip(letters.chars()).filter(|it| it.1 != '-').map(column).collect();
-        Shape { columns, ..Shape::default() }
+        Shape { columns, last_number: letters.len() as i16, ..Shape::default() }
     }
 
     #[test]
@@ -152,7 +167,10 @@ mod tests {
             ("abc", "a b d", "ab-d", Some(vec![1, 2, 4])),
             ("aGbc", "a b c", "aGcb", Some(vec![1, 3, 4])),
             ("aGbc", "a G c b", "aGcb", Some(vec![1, 2, 3, 4])),
+            ("ab-", "a b c", "ab-c", Some(vec![1, 2, 4])),
             ("abc", "a b c", "ab-c", None),
+            ("abc", "a c b", "a-c-b", None),
+            ("abc", "a b c", "a---cb", None),
             ("ab", "a b x", "ab-c", None),
         ] {
             let (pairs, names) = (Pairs::by_name(&shape(then), &shape(then)), described.split(' '));
@@ -167,7 +185,7 @@ mod tests {
     #[test]
     fn any_name_is_kept() {
         let mut pairs = Pairs::by_name(&shape("aB"), &shape("aB"));
-        pairs.0[0].name = "a: %20 b".into();
+        pairs.all[0].name = "a: %20 b".into();
         assert_eq!(pairs.to_string().parse(), Ok(pairs));
     }
 }

@@ -61,8 +61,13 @@ pub async fn find(
     };
     shape.admit(&name, &catalog::stand_ins(target).await?);
     let mut described = Described { name, ..with_base_types(source, described).await? };
-    let mut pairs = if paired == shape.oid.to_string() { parse(&pairs)? } else { Pairs::default() };
     let now = now.map(|it| it.1);
+    let mut pairs = match &now {
+        _ if paired == shape.oid.to_string() => parse(&pairs)?,
+        // Nothing is known of its columns, as in a record of 0.9.0's, so their present names count.
+        Some(now) if record.is_some() => Pairs { all: Vec::new(), last_number: now.last_number },
+        _ => Pairs::default(),
+    };
     if let Some(now) = &now {
         pairs = rename_for_target(&mut described, &pairs, now, &mut shape)?;
     }
@@ -97,9 +102,10 @@ fn rename_for_target(
     let numbers = recorded
         .numbers(&Vec::from_iter(columns.iter().map(|it| &*it.name)), now)
         .ok_or_else(|| stale("that may be from before or after a column was replaced"))?;
-    // Those that aren't sent stay as they are.
     let mut pairs = recorded.clone();
-    pairs.0.retain(|it| {
+    pairs.last_number = numbers.iter().copied().fold(recorded.last_number, i16::max);
+    // Those that aren't sent stay as they are.
+    pairs.all.retain(|it| {
         it.is_generated && !numbers.contains(&it.number) && now.numbered(it.number).is_some()
     });
     for (at, (ours, number)) in columns.iter_mut().zip(numbers).enumerate() {
@@ -114,7 +120,7 @@ fn rename_for_target(
                 return Err(stale("that name their rows by a column that has been dropped"));
             }
             (None, pair) => {
-                pairs.0.extend(pair.cloned());
+                pairs.all.extend(pair.cloned());
                 (ours.name, ours.number, ours.kind) = (format!("\0{number}"), 0, Kind::Generated);
                 target.columns.push(ours.clone());
                 continue;
@@ -140,10 +146,10 @@ fn rename_for_target(
                 );
             }
         }
-        pairs.0.push(new);
+        pairs.all.push(new);
         ours.name.clone_from(&theirs.name);
     }
-    pairs.0.sort_by_key(|it| it.number);
+    pairs.all.sort_by_key(|it| it.number);
     Ok(pairs)
 }
 
