@@ -14,4 +14,4 @@ To choose by the catalogs would not do for reading, since the owner can add stat
 
 **Test:** `test_a_table_is_read_with_none_of_the_followers_rights` in `tests/clients/test_follow_rights.py`. `test_statistics_that_come_at_the_last_moment_get_no_rights` is expected to fail.
 
-**Cost:** COST
+**Cost:** PostgreSQL 15 took 3.4 to 3.8 s to send two million rows through the function, and 1.8 to 2.8 s directly, in six runs of each on busy cores. That holds for tables of over 16 MiB that belong to a lesser role. The whole copy was not timed.
