@@ -87,11 +87,11 @@ fn before_finalize_such_a_session_stays_on_its_node_and_ends_with_it() {
 #[test]
 fn finalize_frees_it_though_it_is_idle() {
     tell_at_the_level_before(async |stage| {
+        stage.roll_to(0).await;
         let mut client = stage.app_after("").await;
         client.say("SELECT put('deadlock_timeout', '7s')").await;
         let node = stage.node_of(&mut client).await;
         stage.finalize().await;
-        millis(1000).await;
         node.kill();
         assert_eq!(client.value("SHOW deadlock_timeout").await, "7s");
     });

@@ -29,15 +29,19 @@ impl Stage {
     }
 
     async fn roll(&self) {
-        self.proxy.machine.set_releases_ahead(-1);
-        baton_simhost::Machine::current().set_releases_ahead(-1);
+        self.roll_to(-1).await;
+    }
+
+    pub async fn roll_to(&self, releases_ahead: i32) {
+        self.proxy.machine.set_releases_ahead(releases_ahead);
+        baton_simhost::Machine::current().set_releases_ahead(releases_ahead);
         self.cluster.storage.kill();
-        self.cluster.storage.set_releases_ahead(-1);
+        self.cluster.storage.set_releases_ahead(releases_ahead);
         baton_testbed::Cluster::on(self.cluster.storage, 8192, Default::default(), |it| it);
         millis(3000).await;
         for node in &self.nodes {
             node.stop().await;
-            node.machine.set_releases_ahead(-1);
+            node.machine.set_releases_ahead(releases_ahead);
             self.restart_the_dead().await;
         }
     }

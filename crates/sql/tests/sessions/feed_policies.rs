@@ -76,7 +76,9 @@ fn a_row_that_was_written_under_a_secured_parent_is_refused_when_nothing_else_sh
             })
         };
         assert_eq!(story(None), REFUSED, "{retire}");
-        assert!(story(Some("feed-writers-outlast-a-securing")).contains("+m1:2"), "{retire}");
+        // A drop leaves a record of its own.
+        let is_sent = story(Some("feed-writers-outlast-a-securing")).contains("+m1:2");
+        assert_eq!(is_sent, !retire.starts_with("DROP"), "{retire}");
     }
 }
 
