@@ -33,6 +33,7 @@ Those of earlier releases are superseded by [performance](../docs/performance.md
 - [Slow nodes](laggards.md)
 - [The backlog after a kill with full caches](full-caches.md)
 - [Pacing by congestion](pace-by-congestion.md)
+- [The blocks' chain](the-blocks-chain.md)
 - [An idle cluster rests](idle-cost.md)
 - [The lock protocol, and how it is rebuilt](lock-protocol.md)
 - [Who reads a dead node's log](pass-one.md)
