@@ -50,6 +50,10 @@ The one second tick and the unpaced connections had no knob. They are the rest o
 
 The settings that were kept then ran in one program with the release's other changes for speed. Its p50 at 40,000 a second was 38 ms, beside the skeleton's 25. In its stretch with a mirror down the p50 was 31 ms, against 32 with all three.
 
+## On one machine
+
+Four nodes were 21 ms from their mirrors, on crowded cores. In two pairs of runs, a mirror's kill took a commit from 62 and 63 ms to 71 and 79 before, and from 61 and 60 to 66 and 62 after. At 9 ms, a commit took 24 ms after six spells of late packets.
+
 ## What was tried and left out
 
 **Unpaced questions for the quorum.** They cut a commit's wait for its quorum from 2.0 to 0.5 ms at 40,000 a second, and from 6 to 2 flat out. The rate flat out rose in one pair, from 119,000 to 131,000, and fell in the other, from 126,000 to 120,000.
@@ -59,6 +63,7 @@ But each question takes its link's other messages along, so half of the links lo
 
 **More calls in a round trip.** With four ticks out in place of two, a batch waited 0.4 ms less to be taken, and its tick took 0.7 longer. Mirrors sent 24,000 packets a second in place of 20,000. So a node that keeps a pace has two out.
 On the links of 1,200 packets, the same load at 500 a second had a p50 of 134 ms where it had about 100. So calls are also no closer than the pace less 2 ms.
+With that, two pairs of runs had p50s of 104 and 124 ms, against 118 and 117 before. Flat out they made 838 and 812, against 852 and 869, so such links lose 2 to 7%.
 
 **Spare timestamps,** for an overtaken batch to use, were not built. Too few are overtaken.
 
