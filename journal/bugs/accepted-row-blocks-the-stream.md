@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. A record's length is known, so it could be sent in pieces as it is read. Failing that, the write should be refused by the sender's measure.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it rests on how much memory happens to be free.
+**Test:** `tests/cases/feed/accepted-row-blocks-the-stream`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. It could count all bytes since the locks went. [Judging every client by its silence](vanished-client-keeps-its-locks.md) would do as well.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it rests on the kernel's buffers and timers.
+**Test:** `tests/cases/clients/busy-listener-is-cut-off`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. A run that begins behind a receipt should look for the cancel too.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it needs root and `nft`.
+**Test:** `tests/cases/clients/cancel-behind-a-commit-runs-again`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. Only the waits before the commit should be interruptible. A second run should answer from the slot's row, or else reset the connection.
 
-**Test:** None in CI. Both scripts in `tests/cases` are run by hand. The first must hit a race, and the second needs root and `nft`.
+**Test:** `tests/cases/clients/failed-slot-creation-leaves-a-slot`, which is expected to fail. `rerun-denies-a-slot-that-exists` is run by hand.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. The position should have an entry of its own. `Drawn` has the same shape.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it needs root and `nft`.
+**Test:** `tests/cases/clients/listener-of-many-channels-ends`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. The node could send the whole state once there is room. Or kept requests could be given up before any state is.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since the requests must fill the memory at the right moment.
+**Test:** `tests/cases/clients/passing-shortage-dooms-a-session`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. The position should travel past the waiting replies.
 
-**Test:** None in CI. Its script in `tests/cases` is run by hand, since it takes 145 s.
+**Test:** `tests/cases/clients/slow-listener-loses-its-place`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix:** Open, and not yet tried. Every client should be judged by how long the kernel has heard nothing from it, whatever it holds. Only the limit on a closed window should depend on locks. That would also cure [the busy listener](busy-listener-is-cut-off.md).
 
-**Test:** None in CI. Both scripts in `tests/cases` are run by hand, since they need root and `nft`.
+**Test:** `tests/cases/clients/vanished-loader-keeps-its-rows`, which is expected to fail. `vanished-reader-keeps-its-table` is run by hand.
