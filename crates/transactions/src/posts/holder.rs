@@ -90,7 +90,10 @@ impl NodeState {
         loop {
             // A sender that has aborted or died holds no lock on the table any more. If the tree has been
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
-            let (mut leaf, sheets) = self.pin_with_sheets((tree, key), seniority).await?;
+            let (mut leaf, sheets) = match change.is_addition() {
+                true => self.pin_for_addition((tree, key), seniority).await?,
+                false => self.pin_with_sheets((tree, key), seniority).await?,
+            };
             let id = leaf.block().id();
             // Its ending has overtaken it, so nobody would clean up.
             if self.standing(post.xid, LATEST) == Standing::Aborted {

@@ -14,12 +14,12 @@ use std::time::Duration;
 use baton_cache::{Seniority, Tally};
 use baton_host::{Instant, rare};
 use baton_model::{BlockId, HashMap};
-use baton_tree::Tree;
+use baton_tree::{LeafMut, Tree};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::overflow::Fetcher;
-use super::sheet;
+use super::sheet::{self, Sheets};
 use super::store::Lack;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::database::NodeState;
@@ -36,6 +36,8 @@ const FOLDS_PER_TURNOVER: usize = 16;
 const ROUND_AFTER: Duration = Duration::from_millis(500);
 /// So many posts at the head of the line try a full cell again. One alone would let them in no faster than it is woken.
 const FRONT_OF_LINE: usize = 32;
+/// So many of a row's posts may queue for its leaf. Each pin of a block looks at all who do.
+const AT_THE_LEAF: usize = 256;
 /// A full cell that has made no room for this long may be waiting for those who wait for it.
 const STALLED_AFTER: Duration = Duration::from_millis(250);
 const REST_AFTER_NO_GAIN: Duration = Duration::from_millis(2);
@@ -47,6 +49,7 @@ pub struct Folders(Mutex<HashMap<(Tree, Key), Weak<Folder>>>);
 pub struct Folder {
     rounds: Watched<Rounds>,
     line: Arc<Semaphore>,
+    at_the_leaf: Semaphore,
 }
 
 /// A wait for room in a cell.
@@ -76,7 +79,11 @@ impl Folders {
         let mut folders = self.0.lock();
         folders.get(row).and_then(Weak::upgrade).unwrap_or_else(|| {
             let rounds = Watched::new(Rounds { last_gain: baton_host::now(), ..Rounds::default() });
-            let folder = Arc::new(Folder { rounds, line: Semaphore::new(FRONT_OF_LINE).into() });
+            let folder = Arc::new(Folder {
+                rounds,
+                line: Semaphore::new(FRONT_OF_LINE).into(),
+                at_the_leaf: Semaphore::new(AT_THE_LEAF),
+            });
             folders.retain(|_, folder| folder.strong_count() > 0);
             folders.insert(row.clone(), Arc::downgrade(&folder));
             folder
@@ -157,6 +164,21 @@ impl NodeState {
         if needs_round() != Ok(false) {
             self.fold_soon(tree, key);
         }
+    }
+
+    /// For a posted addition.
+    pub async fn pin_for_addition(
+        &self,
+        row @ (tree, key): (Tree, &[u8]),
+        seniority: Seniority,
+    ) -> Result<(LeafMut<'_>, Sheets)> {
+        // Only a row that has overflowed its cell can have such a crowd.
+        let folder = self.folders.find(tree, key);
+        let _place = match &folder {
+            Some(folder) => folder.at_the_leaf.acquire().await.ok(),
+            None => None,
+        };
+        self.pin_with_sheets(row, seniority).await
     }
 
     /// Call it when a cell is full. A new sheet waits for nobody, so that is tried first.
