@@ -206,6 +206,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A library's panic during DDL stops the node](bugs/library-panic-in-ddl-stops-the-node.md)
 - [Backups hold the rows of temporary tables](bugs/temporary-tables-reach-backups.md)
 - [Deleting one of two equal rows can stop the follower](bugs/deleted-duplicate-stops-the-follower.md)
+- [The follower wrote to whatever had the name](bugs/renamed-table-gets-anothers-rows.md)
 - [PostgreSQL's planner ran an owner's functions with the follower's rights](bugs/planner-lends-the-followers-rights.md)
 - [A check's function can set a sequence, and leave a lock with the follower](bugs/check-leaves-a-lock.md)
 - [The follower stops at a check that the table's owner can't run](bugs/owner-cannot-run-its-check.md)

@@ -16,7 +16,7 @@
 
 The same tester showed that a follower which was behind a swap of columns, or a drop and an addition of one name, wrote the earlier changes by the new names (`late-follower-fills-a-new-column`). The stream has no columns' numbers, but gives the columns in their order. So the record now keeps the last description's numbers and names, and `pairs.rs` finds a new one's from those and the source's present catalog. Each value goes to its column's counterpart, or nowhere if both sides have dropped it.
 
-If the last column was dropped and added again, the descriptions before and after are equal. And a column that has come and gone meanwhile may have had any name. The table is then copied anew at a later snapshot, in one transaction, and its changes up to there are passed over. A Baton source sends no description for that DDL, so the follower notices at the first write after the target's DDL. With no such write, `--compare` and `--finish` name the rows.
+If the last column was dropped and added again, the descriptions before and after are equal. And a column that has come and gone meanwhile may have had any name. The table is then copied anew at a later snapshot, in one transaction, and its changes up to there are passed over. **Left:** a Baton source sends no description for that DDL, so the follower notices at the first write after the target's DDL. With no such write, `--compare` and `--finish` name the rows, and `test_a_column_that_baton_replaces_is_mended_with_no_further_write` is expected to fail.
 
 | Other design | Why not |
 | --- | --- |

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from bugs import open_bug
 from cluster import Node, own_processes
 from moving import Move, ask, contents, holding, promote, session
 from test_follow import SMALL, move, publisher, subscribers
@@ -377,6 +378,23 @@ def test_a_follower_that_is_behind_a_swap_of_columns_writes_the_right_ones(
         ask(move.source, "UPDATE t SET b = id WHERE id > 1")
         move.run("--finish")
         assert contents(move.target) == contents(move.source)
+
+
+@open_bug("renamed-table-gets-anothers-rows", AssertionError)
+def test_a_column_that_baton_replaces_is_mended_with_no_further_write(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, a int)")
+    move.start()
+    with move.direction(is_back=True) as back:
+        change = altering("DROP a", "ADD a int")
+        ask(back.source, "INSERT INTO t VALUES (1, 1)", "DELETE FROM t")
+        back.catches_up()
+        ask(back.source, change, "INSERT INTO t VALUES (2, 2)")
+        back.catches_up()
+        ask(back.target, change)
+        is_equal = contents(back.target) == contents(back.source)
+        back.kill()
+        back.run("--abandon")
+    assert is_equal
 
 
 @pytest.mark.parametrize(
