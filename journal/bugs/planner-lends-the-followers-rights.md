@@ -4,7 +4,7 @@
 
 **Cases:** none.
 
-**How it showed:** A table's owner made an index on `id + f(1)`. The first copy then ran `f` on the source as the superuser. So did `--compare`, on both sides.
+**How it showed:** A table's owner made an index on `id + f(1)`. The first copy then ran `f` on the source as the superuser. By reading, so did `--compare`, on either side.
 
 **Cause:** To plan any query of a table, PostgreSQL folds the constants in its indexes' and statistics' expressions, as whoever asks.
 
