@@ -719,3 +719,61 @@ Both were read, not run. The counts are the author's.
 |-|-|-|-|-|
 | `sessions/cancel-waits-for-a-busy-worker` | 1237fd69 | The statement is prepared, and run on no rows, before the clock starts. | The test was wrong. As strict | A cancel that came during planning was heeded, which hid the bug in 4 of 24 runs on crowded cores, and now in none. The row's work, the 0.2 s and the codes are the same, and the control still passes. |
 | cli `bulk_loads.rs`, and `a_container_leaves_the_allocator_its_slack` | 6e18638e | Removed with the fix that they tested. | Weaker: nothing replaces them | The unit test is outdated, since its code is gone. The three cli tests were not wrong: they ask what the manual still promises. [The bug](bugs/bulk-loads-abort-a-node.md) is a known issue again, but has no test. **Restore:** bring back `two_small_nodes_reload_a_table_in_turn`, or its case, as an expected failure. |
+
+## From 3ea2afb2 to 201aded7
+
+A second reader, who had written none of these changes, read the lines that tests, checkers and configuration lost. Nothing was run, so the figures are the authors'.
+One planted bug is gone, `laggard-keeps-its-buckets`. The simulator's checkers and the test bed are unchanged.
+
+### Weaker
+
+| Test | What changed | Verdict | Reason, and what restores it |
+|-|-|-|-|
+| `they_run_nothing_until_they_have_recovered` | The others' mean may rise by 35 ms, where it had to stay under twice what it was. | Weaker | The limit went from about 58 ms to 64, though all three seeds met the old one, if only by 1 to 4%. That margin was spent by the product: with buckets spared, the mean was about 35 ms, and it is now 57. **Restore:** `during.millis < 2.0 * before.millis`. |
+| The same, `it_takes_their_buckets_…` and `a_spared_member_hands_over_in_steps_…` | Nothing requires a slow node to give up its buckets. | Weaker, with the promise | The tests were not wrong: [the feature was deleted](laggards.md#buckets). Only its return restores them. The checks that no view comes, and that the work returns, are new. |
+| `a_slow_mirror_costs_a_tick_no_second_round_trip` | It raises its database to level 4. | As strict at level 4. Weaker below | The load, limit and seed are the same. But the test was right: until `baton finalize`, a slow mirror now [costs what 0.9.0 spared](bugs/lost-replica-slows-every-commit.md). **Restore:** keep the first form as an expected failure, or bring the raise back below level 4. |
+| `a_cell_full_of_additions_has_room_for_every_nodes_key_checks`, `a_lock_timeout_ends_a_wait_for_room_…` | They run at level 3 only. | As strict there. Level 4 is not covered | A cell still fills at level 4, for a moment or at 20,000 additions, and then names its sheets too. **Restore:** run each at level 4 as well, with `additions-never-leave-their-cell` planted. Run the first also with no bug, where its batch must not wait. |
+| `a_crowd_that_fills_a_cell_can_add_to_it_again` | Its text is the same, but its cell no longer stays full. | Weaker | No story has a second addition with no savepoint in a full cell. **Restore:** tell it on `Stage::without_sheets()` too. |
+| `every_snapshot_has_the_sum_of_its_commits_…` | It draws from 11 events, not 6, in as many steps. | The assertions are stricter. The runs are thinner | A case has 45% fewer folds and endings. **Restore:** draw half of 4,000 cases from the first six events. |
+| `test_a_definition_that_is_made_on_postgres_calls_no_code` | It has five definitions and a whole move, but no `--check`. | Stricter for the move. Weaker for the check | The alarm now comes with the copy, so a trial that is rolled back leaves no trace of a call. **Restore:** first make `alarm` on the target, run `--check`, require that it was not called, and drop it. |
+
+### As strict, or rightly changed
+
+| Test | What changed | Verdict | Reason |
+|-|-|-|-|
+| `a_crowd_…_again_after_a_savepoint`, `…_does_not_pass_a_waiting_lock`, `a_cell_full_of_settings_…`, `so_is_one_that_was_stored_…`, `more_additions_than_a_cell_holds_…` | The old story runs at level 3. | As strict | Level 4 has the same stories, or one with 20 savepoints, but for cells that an older release stored. The crowd of settings must be refused before its 600. |
+| `it_does_so_with_any_seed`, and its line in `nextest.toml` | Ten threads, an early start, and no mark. | Stricter | The seeds and the limit are the same. |
+| `six_times_the_clients_…`, `a_strong_lock_outwaits_a_crowd_…` | New. Their first limits, five times and no question, became four times and under 30 before they passed. | No earlier test is weakened | Each requires its planted bug to fail. Those should give under twice the rate, and about 300 questions. |
+| `a_row_that_was_written_under_a_secured_parent_…` | With the planted bug, the variant that drops is refused too. | As strict | All three must be refused without it, and two still show it. |
+| `test_changes_that_were_undone_are_noticed` | A swap of columns that is undone must leave equal rows. | Rightly changed | The old entry required a wrong write. Nothing shows now that `--finish` doubts such a table. |
+| `test_follow_at_random.py` | A step that did nothing now falls behind DDL. | Stricter | Seeds 1 to 3 are other runs, with as many steps and the same checks. |
+| `a_body_is_the_same_without_what_postgres_adds` | Deleted with the rules on words. | Rightly deleted | `ALIKE` has 13 more pairs, judged by both servers, and matches their names exactly. |
+| `a_shortcut_passes_no_slip_…` | A shortcut may pass another node's chunk if its adders' fates are known. | As strict | An unknown fate must still give none, and a property test checks each shortcut against the commits. |
+| `commit/exhaustive.rs`, `exhaustive/clock.rs` | Rule 4 is checked at the record, not at the timestamp. Ticks may carry floors. | Stricter | All old cases and planted bugs remain, with more of each. |
+| `follow/check-leaves-a-lock` | The function is an index's. | As strict | Baton no longer runs the check's. It still fails as expected. |
+| `peaks/feed-of-additions-falls-behind` | It subtracts the backlog from a slot's lag. | As strict | The lag now includes that, so it measures what it did. |
+| The nine deleted scripts of `tests/cases` | Each has a test in a suite, and `owner-cannot-run-its-check` also an expected failure for the way back. | As strict in what they require | 0.9.0 is now played, not run. The minority's fifth node was never a member, so the moment after an eviction is not tried. The two purges have no planted bug to show that 480 meet the race. |
+| `tests/levels/by-hand.txt` | Digests and names of encoders. | Not a test of behaviour | `row/released.rs` keeps all its old bytes. The reader did not compare the other encoders. |
+| `revised_branches.rs`, `growth.rs`, `workloads.rs`, `disputes.rs`, `mirror_crashes.rs`, `pgwire`'s tests, `cell/tests.rs`, `moving.py`, the follower's swap of columns | More inputs, fewer marks, moves and shared functions. | As strict, or stricter | |
+
+### Cases that wait for a node with no buckets
+
+None has that now. So three of them can't finish their set-up, and `one-stall-spares-a-sound-node` can't fail. Their copies are simulated.
+
+| Case | Restated as | Verdict |
+|-|-|-|
+| `takeover/spared-node-inherits-all-sessions` | `it_is_no_successor_…` | Stricter: no session at any of 25 looks, where most of them were allowed for 5 s. |
+| `takeover/joiner-and-members-fight-over-buckets` | `a_restart_just_after_the_load_…` | Stricter: 5 views, not 15. It lacks the reader, whose waits the case did not judge. |
+| `takeover/spared-node-still-deals-sequences` | `the_others_draws_…` | Stricter: four in five of each node's draws take under 10 ms, where the median could take 25 more than a commit. |
+| `takeover/one-stall-spares-a-sound-node` | `single_stalls_have_no_node_spared` | It allows no sparing, where one was allowed. But it has 15 stalls, and the case about 45. **Restore:** 45. |
+
+### Promises that the manual narrows
+
+| Page | What changed |
+|-|-|
+| `proxy.md` | A very slow node no longer hands over its locks. |
+| `limits.md` | Additions had "no such cap", and now one node admits all of a row's. The old words were untrue. Three limits are new, and refuse what was accepted: 80 MiB for a key's search, 8 KiB for `COPY`'s `NULL` text, and about 20 of the longest numbers in a row. |
+| `feed.md` | What is not in the stream yet counts towards a slot's lag. A table that had row security when it was dropped stops a stream. |
+| `follow.md` | Baton skips a check that calls a user's function, and a first copy to PostgreSQL doesn't test domains' checks. The way back refuses more of a superuser's tables, and needs an owner who can run the checks. Some tables on PostgreSQL need a superuser on the source. A table that is copied anew is ahead of the others for a while. |
+
+`guarantees.md` is unchanged, and `hot-rows.md` only promises more.
