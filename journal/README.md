@@ -8,6 +8,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 Those of earlier releases are superseded by [performance](../docs/performance.md).
 
+- [Where the time goes after the cures](where-the-time-goes-now.md)
 - [Where the time goes in 0.9.0](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [60,000 a second on sixteen machines](sixteen-machines.md)
@@ -253,6 +254,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A vanished client keeps its locks if bytes to it are unacknowledged](bugs/vanished-client-keeps-its-locks.md)
 - [Backups take a database for a copy after all its disks were replaced in turn](bugs/replaced-disks-end-the-increments.md)
 - [The parts of a restore refuse their plan while the archive runs](bugs/plan-of-a-running-archive-is-refused.md)
+- [At 60,000 a second, the feed stayed behind after faults](bugs/feed-stays-behind-after-faults.md)
 - [A node accepts a row that no node of its size can stream](bugs/accepted-row-blocks-the-stream.md)
 - [Publishing makes an update of a huge row fail](bugs/published-row-cannot-be-updated.md)
 - [A consumer that confirms ahead of its stream gets an error of damage](bugs/early-confirmation-looks-like-damage.md)

@@ -69,7 +69,7 @@ Those last three were measured only together.
 
 - **The home's pin.** A later run, with the faster commit and a publication left over, was offered 30,000 and served only 23,216. It made about 29,000 for six seconds, but 4,000 to 12,000 in its first three and its last four, and waits reached 15 s. So more load can still mean less work. That run had 826caf86, whose posts parse the cell three times.
   By reading, and not traced: the posts of all six workers take turns at one pin, the others spin meanwhile, and each turn scans the block's whole list of waiters, which then has thousands.
-  A change that lets only 256 of a row's posts queue for the leaf was written, but neither tested nor measured, and so not kept. The full cure is to admit all waiting posts under one pin, with one parse.
+  Only 256 of a row's posts now queue for the leaf. With that and the cheaper posts, one run served 19,200, where three without them served 16,900 to 23,000, so no gain is shown. The full cure is to admit all waiting posts under one pin, with one parse.
 - **The home's processor.** In the first run, the busiest node's workers were at work for 4.2 of their 6 cores, against 1.7 in the median, and a transaction waited 25 ms for answers. Each addition is three messages, a task and a logged change there. Senders could put the posts and the endings of one turn into one message, and the home make them under one pin.
 - **A post follows its pipeline's fetches,** and the next post follows it. Each takes two round trips.
 - **A reader of a row with sheets** needs two or three more fetches in turn, and asks about every open addition.

@@ -123,3 +123,5 @@ The books of both programs were correct after all their runs.
 
 Three questions are left that one machine can't answer, since its nodes share their cores and have no network between them. Does sparing a node's buckets gain anything? Which hops make up the wait for a block? And do the cures of the commit, of hot rows and of the feed bring the waits under 5 s at 60,000 a second?
 The smallest cluster for that is the one of [the first table](where-the-time-goes.md): sixteen nodes, three mirrors and eight client machines.
+
+Three such clusters were held, for 252 core-hours in all. [The second table](where-the-time-goes-now.md) has the answers.
