@@ -101,7 +101,7 @@ fn single_stalls_have_no_node_spared() {
         let mut clients = neighbours(stage).await;
         let stalls = async {
             // Each comes at another point between two probes.
-            for _ in 0..15 {
+            for _ in 0..45 {
                 millis(3847).await;
                 stage.nodes[2].machine.pause();
                 millis(170).await;

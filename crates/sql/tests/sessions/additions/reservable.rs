@@ -210,6 +210,7 @@ async fn crowd_adds_again(mut stage: Stage, between: &str, times: usize) {
 #[test]
 fn a_crowd_that_fills_a_cell_can_add_to_it_again() {
     story(async |stage| crowd_adds_again(stage, "SELECT", 1).await);
+    story(async |_| crowd_adds_again(Stage::without_sheets().await, "SELECT", 1).await);
 }
 
 #[test]
@@ -260,8 +261,7 @@ fn a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock() {
 
 #[test]
 fn a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving() {
-    story(async |_| {
-        let mut stage = Stage::without_sheets().await;
+    let crowd_waits = async |mut stage: Stage| {
         let (sessions, credit) =
             (stage.blocks::<600>().await, &update("wide = wide + 1, rough = 1"));
         let payments = Vec::from(sessions).into_iter().zip(0..).map(async |(mut session, turn)| {
@@ -274,7 +274,10 @@ fn a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving() {
         });
         let answers = BTreeSet::from_iter(futures::future::join_all(payments).await);
         assert_eq!(Vec::from_iter(answers), ["ERROR:  55P03", "UPDATE 1"]);
-    });
+    };
+    story(async move |_| crowd_waits(Stage::without_sheets().await).await);
+    let no_sheets = Some("additions-never-leave-their-cell");
+    with_bug(no_sheets, async move { crowd_waits(Stage::new().await).await });
 }
 
 #[test]

@@ -132,27 +132,37 @@ fn a_credit_does_not_wait_for_a_debit_that_its_own_transaction_has_covered() {
     });
 }
 
+async fn check_keys_beside_a_crowd(stays_full: bool) {
+    let cluster = Cluster::new();
+    let nodes = futures::future::join_all((1..=9).map(|id| cluster.start_node(id))).await;
+    let (mut batch, mut crowd, add) =
+        (nodes[0].connect().await, Vec::new(), update("wide = wide + 1"));
+    batch
+        .run(&format!("{SCHEMA}; {RESERVE}; CREATE TABLE entry (id int REFERENCES account)"))
+        .await;
+    batch.run(&format!("BEGIN; {add}")).await;
+    for node in nodes.iter().cycle().take(600) {
+        crowd.push_mut(node.connect().await).send([query(&format!("BEGIN; {add}"))]);
+    }
+    sleep(Duration::from_secs(2)).await;
+    let more = format!("SAVEPOINT s; {add};").repeat(50);
+    if stays_full {
+        batch.start_waiting(&more).await
+    } else {
+        _ = batch.run(&more).await
+    }
+    for node in &nodes {
+        let enter = "SET lock_timeout = '1s'; BEGIN; INSERT INTO entry VALUES (1)";
+        crowd.push_mut(node.connect().await).run(enter).await;
+    }
+}
+
 #[test]
 fn a_cell_full_of_additions_has_room_for_every_nodes_key_checks() {
-    baton_simhost::run(1, async {
-        // From level 4, it would take tens of thousands to fill it.
+    with_bug(None, async {
         baton_simhost::Machine::current().set_releases_ahead(-1);
-        let cluster = Cluster::new();
-        let nodes = futures::future::join_all((1..=9).map(|id| cluster.start_node(id))).await;
-        let (mut batch, mut crowd, add) =
-            (nodes[0].connect().await, Vec::new(), update("wide = wide + 1"));
-        batch
-            .run(&format!("{SCHEMA}; {RESERVE}; CREATE TABLE entry (id int REFERENCES account)"))
-            .await;
-        batch.run(&format!("BEGIN; {add}")).await;
-        for node in nodes.iter().cycle().take(600) {
-            crowd.push_mut(node.connect().await).send([query(&format!("BEGIN; {add}"))]);
-        }
-        sleep(Duration::from_secs(2)).await;
-        batch.start_waiting(&format!("SAVEPOINT s; {add};").repeat(50)).await;
-        for node in &nodes {
-            let enter = "SET lock_timeout = '1s'; BEGIN; INSERT INTO entry VALUES (1)";
-            crowd.push_mut(node.connect().await).run(enter).await;
-        }
+        check_keys_beside_a_crowd(true).await
     });
+    with_bug(Some("additions-never-leave-their-cell"), check_keys_beside_a_crowd(true));
+    with_bug(None, check_keys_beside_a_crowd(false));
 }

@@ -86,10 +86,12 @@ fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #![proptest_config(ProptestConfig::with_cases(4000))]
     #[test]
     fn every_snapshot_has_the_sum_of_its_commits_whenever_they_are_folded_and_wherever_they_lie(
-        events in vec((0..11u8, -400..400i64, any::<usize>()), 1..60),
+        // The first six events make no sheet.
+        events in prop_oneof![Just(6u8), Just(11)]
+            .prop_flat_map(|kinds| vec((0..kinds, -400..400i64, any::<usize>()), 1..60)),
     ) {
         let (mut stored, mut fates, mut clock) = (Vec::new(), Vec::<(i64, Standing)>::new(), 1);
         cell_of(&[0.into(), cents(START), 0.into(), 0.into()]).encode(&mut stored);
