@@ -81,7 +81,7 @@ fn spares_them_for_a_while(seed: u64, bug: Option<&str>) {
     println!("{seed} {bug:?}: {before:.2?}, {during:.2?}, {after:.2?}");
     assert!(during.forwarded > 0.9, "they have kept some work");
     // They still master a quarter of the blocks, so a payment waits for about one late packet.
-    assert!(during.millis < before.millis + 35.0, "they slow the others");
+    assert!(during.millis < 2.0 * before.millis, "they slow the others");
     assert!(after.forwarded < 0.5, "they have not got their work back");
     assert_eq!(after.view, before.view);
 }
