@@ -12,4 +12,4 @@
 
 **Test:** `a_dead_or_frozen_mirror_costs_no_second_round_trip`, which fails with the planted bug `lost-mirror-gets-no-floor`. `crates/storage/tests/exhaustive` checks floors through restarts and a lost disk.
 
-**Cost:** A new request and answer, from level 4. Until `baton finalize`, a node that ticks seldom pays the second round trip for a slow mirror too.
+**Cost:** A new request and answer, from level 4. Until `baton finalize`, a node whose ticks don't overlap pays the second round trip for a slow mirror too, which 0.9.0 spared it. In `a_slow_mirror_costs_a_tick_no_second_round_trip` that was a quarter of the ticks, so the test now raises the level first.

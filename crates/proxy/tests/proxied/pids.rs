@@ -324,10 +324,16 @@ fn list_on_stalled_storage(bug: Option<&str>) {
         stage.finalize().await;
         let mut operator = stage.direct().await;
         operator.say("SELECT 1 FROM paid").await;
+        let mut writer = stage.direct().await;
+        writer.say("CREATE TABLE stalls (n int); INSERT INTO stalls VALUES (0)").await;
+        millis(100).await;
         let (disk, stall) = (stage.cluster.storage.disk(), Duration::from_secs(4));
         disk.set_delay(Some(baton_simhost::Delay::exactly_micros(stall.as_micros() as u64)));
         let began = baton_host::now();
+        // A simulated sync is done before its thread stalls, so only the appends behind it are held up.
+        let take_the_first_sync = writer.say("INSERT INTO stalls VALUES (1)");
         let list = async {
+            millis(20).await;
             assert_eq!(operator.names_of(&pid).await, "none");
             assert!(began.elapsed() >= stall, "it was left out before storage said so");
         };
@@ -335,7 +341,7 @@ fn list_on_stalled_storage(bug: Option<&str>) {
             millis(3000).await;
             disk.set_delay(None);
         };
-        futures::join!(list, mend);
+        futures::join!(take_the_first_sync, list, mend);
         stage.lose_all_nodes().await;
         stage.proxy.machine.resume();
         assert_eq!(client.say(PID).await, "E(57P01) closed");

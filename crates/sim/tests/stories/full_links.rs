@@ -74,8 +74,17 @@ async fn full_links_carry_more_for_a_pace(stage: &Stage) {
     pay_until(&mut clients, seconds_on(2)).await;
     let paid = pay_until(&mut clients, seconds_on(1)).await;
     assert!(paid > 1500, "{paid} payments in a second");
-    millis(15_000).await;
-    assert_eq!(paces(stage), [Duration::ZERO; NODES]);
+    let end = seconds_on(15);
+    while paces(stage) != [Duration::ZERO; NODES] {
+        assert!(now() < end, "the paces are still {:?}", paces(stage));
+        millis(100).await;
+    }
+    // Under the cap, a few packets at once are a queue, and may bring a pace back for a moment.
+    stage.machines().iter().for_each(|node| node.cap_packets(None));
+    for _ in 0..150 {
+        millis(100).await;
+        assert_eq!(paces(stage), [Duration::ZERO; NODES]);
+    }
 }
 
 #[test]
