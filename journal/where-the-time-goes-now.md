@@ -84,3 +84,24 @@ This is the first round of `16077fc6`. The phases of a crash were not timed agai
 - **The feed** has [little to spare at 60,000](bugs/feed-stays-behind-after-faults.md).
 - The busiest node still asks 26,000 questions a second flat out, against the median's 3,500.
 - 2 TB has not been run with the cures.
+
+## On one machine
+
+0.9.0 and `16077fc6` took turns on 32 quiet cores, both as plain `--release` builds. Payments had a million accounts and 192 connections for 8 s, and the applications 72 clients behind the proxy for 6 s. All data was right. Rates are thousands a second.
+
+| Three nodes | 0.9.0 | `16077fc6` | The medians' ratio |
+| --- | --- | --- | --- |
+| Pipelines | 36.8, 43.2, 43.9 | 50.3, 46.4, 44.5 | 1.07 |
+| Those through the proxy | 36.7, 37.9, 37.3 | 40.9, 40.0, 40.0 | 1.07 |
+| Those on one node | 66.9, 72.3, 72.5 | 75.2, 71.4, 70.5 | 0.99 |
+| Statement by statement | 17.7, 17.7, 19.3 | 21.9, 22.1, 21.0 | 1.24 |
+| A function | 35.5, 37.7, 39.0 | 41.1, 43.0, 36.4 | 1.09 |
+| Locking | 8.6, 8.8, 9.5 | 10.2, 10.5, 10.2 | 1.16 |
+| `ledger` | 9.5, 10.1, 9.9 | 9.1, 9.4, 9.5 | **0.95** |
+| `checkout` | 4.9, 5.4, 5.1 | 5.2, 5.5, 5.1 | 1.01 |
+| `parcels` | 10.3, 10.6, 10.4 | 10.5, 10.5, 9.9 | 1.01 |
+| `wholesale` | 11.5, 11.5, 11.1 | 12.4, 12.7, 11.8 | 1.08 |
+| `api` | 34.4, 35.3, 35.3 | 38.4, 39.9, 35.1 | 1.09 |
+| A survivor's wait in the median of ten kills, ms | 49, 46, 47 | 51, 50, 52 | **1.09** |
+
+The gains of direct pipelines and of the function are within 0.9.0's own range. **`ledger` and the pause were worse in all three runs.** Neither was traced, and the bugs' fixes since 0.9.0 are in that build too.
