@@ -215,6 +215,7 @@ These are the files of the [known issues](../docs/known-issues.md). Some are mos
 - [A slow node keeps its clients, and a briefly silent one loses them](bugs/slow-nodes-keep-their-clients.md)
 - [Splits stalled one node after another, after an eviction on busy disks](bugs/splits-stall-after-an-eviction.md)
 - [A node that was starved just after it had joined halved the cluster's rate](bugs/starved-newcomer-halves-the-rate.md)
+- [A pace came back on idle links that are short of packets](bugs/pace-lingers-on-idle-links.md)
 - [Waits like the audit's pass 5 s when messages are slow](bugs/audit-waits-pass-five-seconds.md)
 - [Hot blocks of a dead log that did not fit each cost a reading of it](bugs/unfitting-log-of-updates-stalls.md)
 - [A cold start with five dead logs that don't fit took ten seconds](bugs/cold-start-rereads-five-dead-logs.md)

@@ -68,18 +68,22 @@ fn paces(stage: &Stage) -> Vec<Duration> {
     (0..NODES).map(pace).collect()
 }
 
-async fn full_links_carry_more_for_a_pace(stage: &Stage) {
+async fn fill_the_links(stage: &Stage) -> Vec<Connection> {
     let mut clients = open_shop(stage, 150).await;
     cap_links(stage);
     pay_until(&mut clients, seconds_on(2)).await;
     let paid = pay_until(&mut clients, seconds_on(1)).await;
     assert!(paid > 1500, "{paid} payments in a second");
+    clients
+}
+
+async fn full_links_carry_more_for_a_pace(stage: &Stage) {
+    let _clients = fill_the_links(stage).await;
     let end = seconds_on(15);
     while paces(stage) != [Duration::ZERO; NODES] {
         assert!(now() < end, "the paces are still {:?}", paces(stage));
         millis(100).await;
     }
-    // Under the cap, a few packets at once are a queue, and may bring a pace back for a moment.
     stage.machines().iter().for_each(|node| node.cap_packets(None));
     for _ in 0..150 {
         millis(100).await;
@@ -91,6 +95,16 @@ async fn full_links_carry_more_for_a_pace(stage: &Stage) {
 fn a_pace_comes_and_goes_with_congestion() {
     tell_once(scenario(0), full_links_carry_more_for_a_pace);
     expose_in("pace-ignores-congestion", scenario, full_links_carry_more_for_a_pace);
+}
+
+#[baton_bugs::open_bug("pace-lingers-on-idle-links", "a pace is left")]
+#[test]
+fn idle_links_have_no_pace_though_they_are_capped() {
+    tell_once(scenario(0), async |stage| {
+        let _clients = fill_the_links(stage).await;
+        millis(15_000).await;
+        assert_eq!(paces(stage), [Duration::ZERO; NODES], "a pace is left");
+    });
 }
 
 #[test]
