@@ -780,7 +780,7 @@ None has that now. So three of them can't finish their set-up, and `one-stall-sp
 
 ### After that reading
 
-- `it_is_not_left_out_until_storage_has_confirmed_the_first_listings_note` was wrong: a simulated sync stalls only what comes after it, and the test relied on another append going first. It now sends one. Another reader found it as strict, in a form whose pause of 20 ms hid the planted bug, and is gone.
+- `it_is_not_left_out_until_storage_has_confirmed_the_first_listings_note` was wrong: a simulated sync stalls only what comes after it, and the test relied on another append going first. It now sends one. Another reader found it as strict, in a form whose pause of 20 ms turned out to hide the planted bug. The pause is now 150 µs, and any from 0 to 300 passes.
 - A new form of `a_pace_comes_and_goes_with_congestion` lifts the cap once the paces have gone. That reader found it weaker, so the old form stays beside it, as [an expected failure](bugs/pace-lingers-on-idle-links.md).
 - The tests of full cells run at both levels again, the sums' test has its folds back, `single_stalls` has 45 stalls, and the slow nodes' limit is twice the earlier time again. Nobody has read those edits a second time.
 - Still weaker: `a_slow_mirror_costs_a_tick_no_second_round_trip` runs only at level 4, which hides [a cost below it](bugs/lost-replica-slows-every-commit.md), and the test of a definition that is made on PostgreSQL has lost its `--check`.

@@ -333,6 +333,8 @@ fn list_on_stalled_storage(bug: Option<&str>) {
         // A simulated sync is done before its thread stalls, so only the appends behind it are held up.
         let take_the_first_sync = writer.say("INSERT INTO stalls VALUES (1)");
         let list = async {
+            // Late enough for its note to follow that append, and early enough to get its snapshot.
+            baton_host::sleep(Duration::from_micros(150)).await;
             assert_eq!(operator.names_of(&pid).await, "none");
             assert!(began.elapsed() >= stall, "it was left out before storage said so");
         };
